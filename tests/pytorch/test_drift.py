@@ -125,6 +125,13 @@ def test_a_short_second_moment_streams_only_on_large_counts(beta, count):
     assert bool(job.signals.cleared_pods) == ((beta, count) != (0.95, 8))
 
 
+def test_the_tuner_is_told_only_of_the_bits_that_a_reading_has_called_for():
+    jobs = bowl(setting=SUMMED), bowl(floor=1e4), bowl(floor=10.0, rate=0.05)
+    unread, calm, stiff = (trained(job, 12) and job.signals for job in jobs)
+    assert unread.needed_bits == 0 < unread.bought_bits
+    assert calm.needed_bits < calm.bought_bits / 4 and stiff.needed_bits > stiff.bought_bits / 2
+
+
 def test_a_pin_buys_none():
     trained(job := bowl(rate=0.05, pin=(0.35, 1, "split")), 4)
     assert job.signals.bought_bits == 0

@@ -217,9 +217,9 @@ def test_a_job_that_waits_to_stream_does_not_take_the_bold_form_instead(crossing
 
 def test_a_job_sums_once_the_bits_that_it_buys_make_that_faster():
     run = Run(replace(declared(epochs=50, tolerance=0.02), minds_drift=True), CONGESTED_S)
-    run.seen = {"cleared_pods": 2, "bought_bits": 0.1}
+    run.seen = {"cleared_pods": 2, "needed_bits": 0.1}
     assert run.train(40)[-1].streams
-    run.seen = {"cleared_pods": 2, "bought_bits": 100.0}
+    run.seen = {"cleared_pods": 2, "needed_bits": 100.0}
     assert not run.train(40)[-1].streams
 
 

@@ -31,6 +31,8 @@ class Drift(Struct):
     loss: float = 0.0
     bits: float = _FIRST_BITS
     strained_steps: int = 0
+    # The share of its budget that the higher reading took last.
+    load: float = 0.0
 
     @property
     def reading(self) -> float:
@@ -40,6 +42,11 @@ class Drift(Struct):
     def bought_bits(self) -> float:
         """For each value, beyond the setting's. They cross on time, as late ones feed a swing."""
         return self.bits - _LEAST_BITS
+
+    @property
+    def needed_bits(self) -> float:
+        """Those that it should go on buying. It soon gives up its first, unless they are needed."""
+        return self.bought_bits * min(self.load, 1.0)
 
     @property
     def has_run_out(self) -> bool:
@@ -55,8 +62,8 @@ class Drift(Struct):
         gain = _GAIN if self.bought_bits else 2 * _GAIN
         self.rise += gain * (rise - self.rise)
         self.loss += gain * (abs(loss) - self.loss)
-        excess = min(max(self.reading / _BUDGET, spread / _SPREAD) / allowance - 1, 1)
-        self.bits = min(max(self.bits * (1 + _PACE * excess), _LEAST_BITS), _MOST_BITS)
+        self.load = min(max(self.reading / _BUDGET, spread / _SPREAD) / allowance, 2.0)
+        self.bits = min(max(self.bits * (1 + _PACE * (self.load - 1)), _LEAST_BITS), _MOST_BITS)
         self.strained_steps = max(self.strained_steps + (1 if self.bits == _MOST_BITS else -1), 0)
 
     def rest(self, step: int) -> None:

@@ -65,6 +65,8 @@ class Signals(Struct, frozen=True, array_like=True):
     cleared_pods: int | None = None
     # What a streamed step sends on time beyond its setting's bits, to keep its drift in budget.
     bought_bits: float = 0.0
+    # Of those, the bits that it should go on needing, at any streamed setting.
+    needed_bits: float = 0.0
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -589,6 +589,7 @@ class Learner(Generic[Batch]):
             held_out_loss=held_out_loss,
             cleared_pods=None if is_cleared is None else is_cleared * len(set(self._pods)),
             bought_bits=self.bought_bits,
+            needed_bits=self.bought_bits and self.state.progress.drift.needed_bits,
         )
 
     def _ends_sound(self, result: StepResult, tally: Tally) -> bool:

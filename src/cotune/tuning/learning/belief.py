@@ -119,8 +119,8 @@ class Belief:
             self._unseen += pods != memory.cleared_pods
             memory.cleared_at = memory.cleared_at if memory.cleared_pods else step.step
             memory.cleared_pods, memory.cleared_allowance = pods, self.spec.terms.allowance
-        self._unseen += abs(step.signals.bought_bits - memory.bought_bits) / step.setting.bits
-        memory.bought_bits = step.signals.bought_bits
+        self._unseen += abs(step.signals.needed_bits - memory.needed_bits) / step.setting.bits
+        memory.needed_bits = step.signals.needed_bits
         if index is None:
             # An operator's pin. It is not ours to choose or to time, but it may be to blame.
             self.family.news += self._observer.observe(step, step.setting.accumulation)
@@ -172,7 +172,7 @@ class Belief:
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         # What a job buys against its drift crosses on time, at any streamed setting.
-        bought = grid.sends_weights * self.memory.bought_bits / grid.bits
+        bought = grid.sends_weights * self.memory.needed_bits / grid.bits
         bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
         streams = bool(grid.pods_differ[present])
         steps_left = progress_left / self._progress_made[present]

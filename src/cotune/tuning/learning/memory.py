@@ -51,7 +51,7 @@ class JobMemory(Struct, array_like=True):
     # The harm that the job was allowed then. 0.5.1 did not note it.
     cleared_allowance: float = math.inf
     # As its last step said.
-    bought_bits: float = 0.0
+    needed_bits: float = 0.0
     # The step at which it was cleared to stream. If it goes back further, it must be cleared anew.
     cleared_at: int = 0
 
