@@ -81,6 +81,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     pod_sizes: dict[int, int] = {}
     # Rank 0's, which computes while the others rest.
     first_pod: int | None = None
+    # No terms can let them.
+    never_rests: bool = False
     # (rung, bits a value that it really sends), where the model's shapes make the two differ.
     wire_bits: tuple[tuple[float, float], ...] = ()
     # Of each rung, where it was measured; and how many cores a worker codes on.
@@ -256,8 +258,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         spec = replace(self, pod_sizes=pod_sizes)
         if len(pod_sizes) <= 1:
             return spec._at_full_bits(
-                lambda it: it.kind.sums_in_pod or it.bound > 0 or spec.workers == 1
-            ).without_rest()
+                lambda it: it.kind.sums_in_pod or it.kind.rests or it.bound > 0 or spec.workers == 1
+            )
         batches = {each.accumulation for each in self.harmless}
         usable = (each for each in self.offered if self.iid_data or not each.kind.pods_differ)
         mild = (each for each in usable if each.accumulation in batches and spec.terms.allow(each))
@@ -288,7 +290,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return replace(spec, why_unmirrored=why or self.why_unmirrored)
 
     def without_rest(self) -> "JobSpec":
-        return self._at_full_bits(lambda setting: setting.kind.rests)
+        return replace(self._at_full_bits(lambda setting: setting.kind.rests), never_rests=True)
 
     def for_0_5_1(self) -> "JobSpec":
         """A controller of that release refuses a whole spec that names a later kind of step."""

@@ -10,7 +10,7 @@ from typing import Any, Literal
 from msgspec import convert
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, SAFE_BITS, Setting
+from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, REST, SAFE_BITS, Setting
 from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, USUAL_TOLERANCE, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, as_typed
 from cotune.core.overrides import Overrides
@@ -147,16 +147,20 @@ class Limits:
                 return False
         if setting.kind.repeats_compute:
             return self.may_mirror
+        if setting.kind.rests:
+            return self.may_mirror and not self.has_group
         return not (setting.kind.pods_differ and self.ban_on_streaming)
 
 
 def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     """`spec` offers all that the job is able to run, and says what its optimizer and data are."""
     own, is_finite = spec.default, limits.is_finite
-    exact = (it for it in spec.offered if it == Setting(FULL_BITS, it.accumulation))
+    exact = [it for it in spec.offered if it == Setting(FULL_BITS, it.accumulation)]
     is_free = not (limits.is_pinned or spec.why_unmirrored)
     mirrored = (replace(it, landing=MIRROR) for it in exact if is_free)
-    able = dict.fromkeys((*spec.offered, *mirrored))
+    may_rest = not (limits.is_pinned or spec.never_rests)
+    rested = (replace(it, landing=REST) for it in exact if may_rest)
+    able = dict.fromkeys((*spec.offered, *mirrored, *rested))
     offered = (it for it in able if it == own or limits.offers(it, own.accumulation))
     spec = replace(
         spec,

@@ -9,7 +9,7 @@ from typing import Any
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed import ProcessGroup
 
-from cotune.core.configuration import MIRROR
+from cotune.core.configuration import MIRROR, REST
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
@@ -107,9 +107,11 @@ class Options:
         for name in "iid_data", "average_weights", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
-        if isinstance(self.pin, Sequence) and MIRROR in self.pin:
+        if isinstance(self.pin, Sequence) and any(it in (MIRROR, REST) for it in self.pin):
             if self.mirror is False:
-                raise InputError("the job is pinned to mirror, but mirror=False forbids that")
+                raise InputError(
+                    "the job is pinned to mirror or rest, but mirror=False forbids that"
+                )
             self.mirror = True
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
             raise InputError(f"stage is a name for this part of the training, not {self.stage!r}")

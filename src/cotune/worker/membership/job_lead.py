@@ -24,6 +24,7 @@ from cotune.worker.core.heartbeat import TICK_S, Doubt, Senses
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.life import CourseEvent
 from cotune.worker.core.measuring import with_slowest
+from cotune.worker.core.mirror import UNLIKE
 from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.rendezvous import Rendezvous, newest_of
 from cotune.worker.core.round import Sequel
@@ -302,11 +303,14 @@ class JobLead:
             if self.running and not setting.kind.pods_differ and len(set(self._convener.pods)) > 1:
                 # So that the tuner hears of it.
                 self._course.regroup("rejoined", "the optimizer needs one model")
-        if applied.no_mirror and steering.spec.may_mirror:
-            _log.warning("the job mirrors no more, as %s", applied.no_mirror)
-            steering.spec = steering.spec.without_mirroring(applied.no_mirror)
-            if self.running and not applied.finished:
-                self._course.regroup("rejoined", applied.no_mirror)
+        if cause := applied.no_mirror:
+            # A script that minds others' micro-batches would mind them as much if those rested.
+            spec = steering.spec if cause == UNLIKE else steering.spec.without_rest()
+            if spec.may_mirror or spec.offered != steering.spec.offered:
+                _log.warning("the job mirrors no more, as %s", cause)
+                steering.spec = spec.without_mirroring(cause)
+                if self.running and not applied.finished:
+                    self._course.regroup("rejoined", cause)
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
         told = (self._convener.rendezvous or steering).spec.doubts
