@@ -79,7 +79,8 @@ class Model(Toy):
 
     @property
     def withholds_state(self) -> bool:
-        return not (self.is_serving or self._snapshot)
+        """A script that marks its steps has no excuse, even if its job has dropped its snapshot."""
+        return not (self._world.marks_steps or self.is_serving or self._snapshot)
 
     def claim_snapshot(self) -> Snapshot | None:
         return self._snapshot
