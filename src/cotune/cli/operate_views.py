@@ -181,6 +181,7 @@ def _notes(job: JobStatus) -> str:
         job.state == "failed" and job.failure,
         job.state == "missed" and f"short of its target loss of {_number(job.target_loss)}",
         (still := job.standstill) and f"no step for {still.seconds:.0f} s, as {still.why}",
+        job.saves_refused and "the store refuses its saves",
         job.owner and f"owner {job.owner}",
         job.overrides.given and f"given {as_typed(job.overrides.given)}",
         job.has_new_terms and job.state not in ENDED and "its terms are about to change",

@@ -5,7 +5,9 @@ from itertools import pairwise
 
 import pytest
 
+from cotune.cli.operate_views import _notes
 from cotune.controller.core.lease import EXIT_GRACE_S
+from cotune.controller.core.status import job_status
 from cotune.core.configuration import Grant
 from cotune.history.events import (
     CheckpointAcknowledged,
@@ -219,8 +221,12 @@ def test_a_job_trains_on_through_refusals_which_the_leader_knows_of_while_they_l
     """They add up to more than the limit, and the last of them meet its last step."""
     world, flags = calm(steps=80, step_s=1, checkpoint_every=16), []
     refuse_puts(monkeypatch, world, lambda now: not (50 < now < 75 or now > 135))
+
+    def notes():
+        return _notes(job_status(world.cluster.leader.controller.jobs[JOB], world.loop.time()))
+
     for at in (45, 74, 100):
-        world.at(at, lambda: flags.append(world.cluster.leader.controller.jobs[JOB].is_refused))
+        world.at(at, lambda: flags.append("the store refuses its saves" in notes()))
     assert world.run(deadline=300) and all(worker.returned for worker in world.ranks.values())
     assert flags == [True, False, True] and entered(world) == [0]
     first, *_, last = world.of(CheckpointAcknowledged)
