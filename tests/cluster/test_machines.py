@@ -161,8 +161,9 @@ def test_no_terms_are_given_while_a_replica_would_drop_them(monkeypatch, tmp_pat
     monkeypatch.setattr(admin, "gather_reports", AsyncMock(return_value=[*reports, old]))
     with pytest.raises(InputError, match="upgrade controller:2 first"):
         operate.terms("job", ["tolerance=0"], folder=tmp_path / "cluster")
-    with pytest.raises(InputError, match="upgrade controller:2 first"):
-        asyncio.run(admin.issue_ticket(cluster, "job", defaults=Overrides(tolerance=0)))
+    for given in {"defaults": Overrides(tolerance=0)}, {"owner": "vision"}:
+        with pytest.raises(InputError, match="upgrade controller:2 first"):
+            asyncio.run(admin.issue_ticket(cluster, "job", **given))
 
 
 def test_a_ticket_of_the_first_release_says_to_issue_it_again(tmp_path):

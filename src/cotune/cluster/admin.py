@@ -84,7 +84,7 @@ async def issue_ticket(
     """
     check_job_name(job)
     check_job_name(owner or job, "an owner's")
-    if defaults.given:
+    if defaults.given or owner:
         await require_terms_kept(cluster)
     cluster = await with_running_stores(cluster)
     if job in await revoked_jobs(cluster):
@@ -116,7 +116,7 @@ async def require_terms_kept(cluster: Cluster) -> None:
     nodes = cluster.nodes_of("controller")
     for node, report in zip(nodes, await gather_reports(cluster, nodes), strict=True):
         if isinstance(report, NodeReport) and not report.machine:
-            raise InputError(f"upgrade {node} first: cotune 0.5.1 would drop these terms if it led")
+            raise InputError(f"upgrade {node} first: cotune 0.5.1 drops terms and owners if it leads")
 
 
 def check_job_name(job: str, whose: str = "a job's") -> None:
