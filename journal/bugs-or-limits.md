@@ -52,7 +52,7 @@ The stock figures are of single live runs with PyTorch 2.13.0, Lightning 2.6.6, 
 | [A dataset's global draws differ under Accelerate](bugs/accelerates-loader-draws-otherwise.md) | Stock does no better: adopting it changes those draws too. Under cotune each of three epochs had every row once, and a relaunch after a signal in mid-epoch equalled the unbroken run on both ranks. |
 | [Under Accelerate, a signal between `step_done()` and a `break`](accelerate-resumes.md) | Stock does no better: its relaunch trains one more batch too. |
 | Under Accelerate, an evaluation after `optimizer.step()` can lose the steps since the checkpoint | Stock does no better: it lost seven, at a kill and at a signal alike. |
-| [Lightning's lists of step outputs can begin empty](bugs/an-epochs-outputs-were-lost.md) | Stock does no better: its lists begin empty at every resume. |
+| [Lightning's lists of step outputs can begin empty](bugs/an-epochs-outputs-were-lost.md) | Stock does no better: its lists begin empty at every resume. A hook that then raises at each relaunch stays a bug, as stock leaves it out and goes on. |
 | [What PyTorch sends by itself](bugs/torch-groups-cross-the-spine-in-the-clear.md) | Stock does no better. Wrapping a model in DDP left its buffer readable in 2 packets, and `GLOO_DEVICE_TRANSPORT=TCP_TLS` raised "unsupported gloo device". Stock paces nothing. |
 | [A cut-off node takes a revoked ticket's shards](bugs/a-cut-off-node-takes-a-revoked-tickets-shards.md) | No fix keeps a cut-off pod's save. The node gets the same messages whether or not the ticket was revoked beyond the cut, so it takes both shards or neither. Its expected failure and `test_a_cut_off_node_takes_a_save_but_asks_first_once_it_can` give it the same silence and the same put, and ask for opposite answers. A ticket that expires would only bound the time. |
 | [One pod applies a step alone](bugs/one-pod-can-apply-a-last-step-alone.md) | Stock does no better. This costs one step, whichever side is lost; stock lost seven with rank 0. "The last message can be lost" is no proof here, as a further round trip had removed the repeated step in simulation. |

@@ -62,6 +62,8 @@ With `--no-snapshots` none has. The judge then allows what [the manual](../docs/
 Of 180 schedules with hangs, evaluations, firewalls and signals, 27 break the judge for scripts with snapshots, and two broke this one. Those two fail with snapshots too. [Seed 12](bugs/pods-can-stash-different-steps.md) is fixed. In seed 35, both with `state`, one put takes 12 s and a cut follows, which leaves only a stash.
 The judge catches a save that never leaves a busy rank out. The model still has no script that has left its loop, and no trainer.
 
+A third model found that this allowance also applied to scripts that do mark their steps, in 1 of 40 schedules, where the job had dropped a busy script's snapshot. It could thus have hidden such a bug. It now needs `--no-snapshots`.
+
 ## The controller's tests
 
 Eleven faults were planted, one at a time, and seven of the controller's test files were run.
@@ -99,6 +101,28 @@ Their authors listed these, and only the first had a second reader. Tests that w
 | an unknown optimizer under a tolerance | it must now sum, where it had to take more bits. The test of Muon's factors lifts that bar, and asserts what it did |
 | `curves.json` | the streamed curve is new. The summed ones are unchanged |
 | `explain` | the terms that it must state are those that were given |
+
+## A second reading of the later changes
+
+A model that wrote none of these read them. The repairs that it made have had no further reader.
+
+| change | verdict |
+| --- | --- |
+| promise 3: a cut-off job keeps less than half beside silent launches | **It narrowed the brief, and [is undone](goodbyes.md).** The test of the cap stays, and now also requires the half. Its demand that 39% of the cap be left went with the feature, as did two tests |
+| promise 5: a generation also proves a cut | Not narrower. 0.5.1 already booked a new generation at its own grant. By reading, no upload is sent between two generations |
+| a job trains on through a store's refusals | A gain, but a fixed hour kept two earlier bugs' scripts from ending. The limit is now three saves, and at least a minute. That is the 30 minutes which an absent store gets by default, though it was chosen with those scripts in view. Both pass unedited, and the tests patch no constant |
+| the cached etcd's expected failure | Its successor is **weaker:** replicas of one machine may serve on any address, and the warning has gone |
+| the savings' baseline | As strict for dense gradients. For sparse ones it now counts zeros that the job would never have sent, as its label says. No paired run checks that case |
+| the range of advice | Its tests went with it. The bound by computing still has a test. **Weaker:** the benchmark now asks only for some gain. Advice that 0.5.1 stored had been dropped, and is shown again |
+| the lead that fails after its commit | Right. The survivor finishes, so no step is lost, and the case of a whole step asks what it did |
+| a stop becomes a pause at its last save; late draws and unhashed buffers are refused | Allowed: each is loud, loses nothing, and has an upgrade step |
+| Accelerate's `epoch_changes` and `after_break`; Lightning's lists that begin empty | Allowed by the same rule. The ported scripts are compared with stock as before |
+| a LoRA export is loaded by `from_pretrained` | As strict, but it missed [adapters that came out wrong](terms-and-exports.md). A script that loads the old way with `strict=False` gets no error |
+| the smaller soak | Not comparable with the old one, and its one long run failed its own verdict |
+
+It also ran the [stock scripts](bugs-or-limits.md#what-stock-does) again, with the same results. Both of Accelerate's entries are limits, and so are Lightning's empty lists.
+But a hook that raises on such a list at every relaunch **stays a bug**, as stock leaves that hook out and goes on.
+A changed `lr` with an old checkpoint is a limit: stock's `LambdaLR` and `MultiplicativeLR` both followed a changed function in silence.
 
 ## Earlier bugs' scripts
 

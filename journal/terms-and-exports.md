@@ -16,6 +16,8 @@ An operator's machine may lack PyTorch, so the workers describe the folder once,
 
 A wrong guess: that PEFT's own names suit transformers' loader. In transformers 5.27 it passes over DoRA's magnitudes unless their names end in `.weight`. PEFT reads both.
 
+Another: that every adapter can lie beside its base. PiSSA and OLoRA take their first value out of the base at each load, so the export's base lost it twice, and logits were off by 0.04 and 0.02. A second adapter was left out, even if it was the one trained (0.23). Such models are now exported whole, under their own names.
+
 ## Terms
 
 Narrowing the settings in the controller alone would have been a few lines. It cannot widen them, which is what advice asks for: the lead refuses what its own spec forbids, and a tolerance turns on
