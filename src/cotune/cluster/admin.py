@@ -116,7 +116,7 @@ async def require_terms_kept(cluster: Cluster) -> None:
     nodes = cluster.nodes_of("controller")
     for node, report in zip(nodes, await gather_reports(cluster, nodes), strict=True):
         if isinstance(report, NodeReport) and not report.machine:
-            raise InputError(f"upgrade {node} first: cotune 0.5.1 drops terms and owners if it leads")
+            raise InputError(f"upgrade {node} first: a leader of 0.5.1 drops terms and owners")
 
 
 def check_job_name(job: str, whose: str = "a job's") -> None:
