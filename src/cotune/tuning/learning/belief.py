@@ -31,7 +31,7 @@ _UNAFFORDABLE = 100
 # which counts so many times over, as it holds up the other jobs too.
 _REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
 # A mirroring job's time is known and holds under any load, so a return to the link must save this.
-_RETURN_GAIN = 0.05
+_RETURN_GAIN = 0.1
 # And this to set pods aside or bring them back. So mirroring, which outlives a pod, wins ties.
 _REGROUP_GAIN = 0.1
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.

@@ -33,8 +33,12 @@ class Momentum:
         self._ways, self._at = np.where(ways, ways, self._ways), np.where(ways, now, self._at)
 
     def resistance(self, now: float, grid: Grid, present: int) -> Reals:
-        """The further gain that a move to each setting must show, if it undoes the last."""
+        """The further gain that a move to each setting must show, if it undoes the last.
+
+        A job that has tried the link and lost may leave it again at once.
+        """
         undoes = (grid.thrift - grid.thrift[present]) * self._ways < 0
+        undoes[grid.keeps_off & ~grid.pods_differ[present], 0] = False
         return np.asarray(_REVERSAL_GAIN * (undoes @ np.exp((self._at - now) / _REVERSAL_S)))
 
 
