@@ -43,7 +43,7 @@ each read the other's.
 4. Write its cost function in `tuning/learning/timing.py`, and the one that learns from its steps.
 5. Run `tests/test_kinds.py`. It names each table that lacks the row, those of the simulator and the emulation too.
 
-A mirrored step will need more in these places:
+The mirrored step ([its round](mirrored-rounds.md)) needed more in these places:
 
 - An older controller refuses a whole `JobSpec` that offers an unknown landing. A job must offer the kind only to one that knows it.
 - `Setting.__str__`, `Setting.parts`, `tuning.arrays.code` and the parsers of pins know only streaming's landings.

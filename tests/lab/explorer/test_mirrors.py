@@ -96,3 +96,12 @@ def test_the_lead_stops_at_the_end_of_its_window(mirroring):
     world.at(7, lambda: world.ranks[1].process.resume())
     assert world.run() and judge(world) == []
     assert mirror.MOST_AHEAD <= lag_at(world, 7) <= mirror.MOST_AHEAD + 1
+
+
+def test_a_job_offers_no_mirrored_setting_while_a_replica_runs_0_5_1(monkeypatch):
+    def mirrored():
+        return explore(0, ("fail_over",), workers=3, mirrors=True).seen["attempts: mirrored"]
+
+    assert mirrored()
+    monkeypatch.setattr(cluster.Uplink, "older", ["a standby"])
+    assert not mirrored()
