@@ -57,6 +57,14 @@ def test_a_job_mirrors_only_while_the_link_is_slow_and_comes_back_packed(tmp_pat
     assert stays(job)[-3:] == [PACKED, MIRRORED, PACKED]
 
 
+def test_a_job_follows_waves_of_load_that_would_be_averaged_if_it_could_not_mirror(tmp_path):
+    loads = [(at, 0.98 if at % 40 else 0.1) for at in range(0, 200, 20)]
+    _, (job,) = run(tmp_path, loads, [{"max_steps": 900}])
+    late = [(at, it.setting) for at, it in job.versions if at > 60]
+    assert len(late) >= 4
+    assert all(at % 20 < 5 and (setting == MIRRORED) == (at % 40 > 20) for at, setting in late)
+
+
 @pytest.mark.parametrize("policy", ["precision-only", "accumulation-only"])
 def test_the_single_knobs_never_mirror(tmp_path, policy):
     _, (job,) = run(tmp_path, [(0, 0.95)], policy=policy)

@@ -225,9 +225,7 @@ class SearchPolicy:
     def _timed_opening(self, now: float, belief: Belief) -> Reals:
         seat = self._seats[belief.spec.name]
         outlook, (pace, price) = seat.outlook, self._terms(now, seat)
-        if (
-            seat.grid.keeps_off & ~seat.off_limits
-        ).any():  # Or a burst would all find the link free.
+        if seat.may_leave:  # Or a burst would all find the link free.
             crowd = sum(self._newcomers.values(), 0 * seat.uses)
             pace += float((crowd * seat.uses / self._capacity(now)).max(initial=0.0))
         round_s = round_times(outlook, pace)
@@ -280,9 +278,8 @@ class SearchPolicy:
         share *= rate / board.ceiling < 0.8 * share
         busy_s, sent_bytes = np.array([b.memory.timing.crossing for b in beliefs]).T
         share *= self._network.tells(now, board.uses, busy_s, sent_bytes)
-        traffic = Traffic(
-            board.uses, planner.congestion.blame, share, rate, board.floor, board.keeping_off
-        )
+        leaving = board.keeping_off, np.array([seat.may_leave for seat in board.seats])
+        traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor, *leaving)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
         return planner

@@ -39,6 +39,11 @@ class JobEntry:
         """The first waits until it is needed, as a new leader admits all jobs at once."""
         return self.first_outlook()
 
+    @cached_property
+    def may_leave(self) -> bool:
+        """Whether it may keep off its links."""
+        return bool((self.grid.keeps_off & ~self.off_limits).any())
+
     def barred(self) -> Reals:
         """What keeps the job from staying at each setting."""
         outlook = self.outlook

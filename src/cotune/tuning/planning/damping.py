@@ -25,10 +25,6 @@ class Momentum:
     def __init__(self) -> None:
         self._ways, self._at = np.zeros(3), np.full(3, -math.inf)
 
-    @property
-    def has_moved(self) -> bool:
-        return bool(self._ways.any())
-
     def moved(self, now: float, ways: Reals) -> None:
         self._ways, self._at = np.where(ways, ways, self._ways), np.where(ways, now, self._at)
 

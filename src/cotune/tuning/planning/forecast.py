@@ -17,6 +17,8 @@ _SMALL_MOVE, _LARGE_MOVE = (0.12, 0.01), (0.25, 0.1)
 # A move is lasting once it has outlasted the link's spikes by this much, within these bounds.
 _SPIKE_MARGIN, _PATIENCE_S = 1.5, (2.0, 30.0)
 _SPIKES_FORGOTTEN_S = 300.0
+# Jobs leave and rejoin a link for nothing, so where they may, only spikes this short are averaged.
+_SHORT_SPIKE_S = 5.0
 _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
 _USUAL_FREE_SHARE, _LEAST_FREE_SHARE = 0.25, 0.003
@@ -54,7 +56,7 @@ class _Moves:
             spell_s, self._turns = min(now - last, last - before), (last, now)
         if way:
             self._moved_to, self._way = free, way
-        return spell_s if spell_s < _PATIENCE_S[1] else 0.0
+        return spell_s
 
     def follow(self, now: float, free: float, spike_s: float, memory: LinkMemory) -> None:
         """Starts the level anew, if the free capacity has left it for longer than spikes do."""
@@ -79,6 +81,7 @@ class LinkForecast:
         self.memory = memory or LinkMemory()
         self._sampled_at = -math.inf
         self._evidence = 0.0
+        self.may_be_left = False
         self._small, self._large = (_Moves(*it, link.capacity) for it in (_SMALL_MOVE, _LARGE_MOVE))
 
     def monitored(self, now: float) -> bool:
@@ -125,8 +128,13 @@ class LinkForecast:
 
     def _observe(self, now: float, seconds: float, free: float) -> None:
         memory, kept = self.memory, math.exp(-seconds / _SPIKES_FORGOTTEN_S)
-        memory.spike_s = max(kept * memory.spike_s, self._small.spike_s(now, free))
-        memory.large_spike_s = max(kept * memory.large_spike_s, self._large.spike_s(now, free))
+        most_s = _SHORT_SPIKE_S if self.may_be_left else _PATIENCE_S[1]
+        small = kept * memory.spike_s, self._small.spike_s(now, free)
+        large = kept * memory.large_spike_s, self._large.spike_s(now, free)
+        memory.spike_s, memory.large_spike_s = (
+            max((each for each in spells if each < most_s), default=0.0)
+            for spells in (small, large)
+        )
         memory.level_s = min(memory.level_s + seconds, _MEMORY_S)
         if math.isnan(memory.level):
             memory.level = free

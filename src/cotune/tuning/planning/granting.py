@@ -43,8 +43,9 @@ class Granter:
         board, regrants = planner.board, 0
         rows = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
         fits = np.array([s.kind.sends_weights and s.bits > b.least_fitting_bits for s, b in rows])
-        ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked * ~fits)
-        ranks[board.keeping_off] = self.of_votes
+        is_ranked = self._ranked * ~(fits | (keeps_off := board.keeping_off))
+        ranks = priorities(board.value, board.chosen(board.sent_bytes) * is_ranked)
+        ranks[keeps_off] = self.of_votes
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]
             # A version that is pending when a job diverges carries its setting into the restart.

@@ -28,8 +28,9 @@ class Traffic(NamedTuple):
     rate: Reals
     # As far as it is thought to be honoured.
     floor: Reals
-    # Whether it keeps off its links.
-    mirrors: Mask
+    # Whether it keeps off its links, and whether it may.
+    keeps_off: Mask
+    may_leave: Mask
 
 
 class Network:
@@ -94,7 +95,7 @@ class Network:
             self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])
 
     def observe_transfers(self, now: float, traffic: Traffic) -> None:
-        uses, blame, share, rate, _, mirrors = traffic
+        uses, blame, share, rate, _, keeps_off, may_leave = traffic
         seconds, self._observed_at = self._fleet.control_interval, now
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
         self._observe_floors(traffic)
@@ -102,11 +103,13 @@ class Network:
             implied_capacity(uses, share, rate * (share > 0)),
             share @ uses,
             share @ blame,
-            mirrors @ uses,
+            keeps_off @ uses,
+            may_leave @ uses,
         ].tolist()
         log_yield = total = 0.0
         for forecast, link in zip(self._forecasts.values(), links, strict=True):
-            capacity, busy, weight, shunned = link
+            capacity, busy, weight, shunned, leavers = link
+            forecast.may_be_left = leavers > 0
             if math.isnan(capacity):
                 if shunned:
                     forecast.observe_nothing(now, seconds)
@@ -115,7 +118,7 @@ class Network:
             if forecast.monitored(now):
                 log_yield += weight * math.log(capacity / forecast.capacity(now))
                 total += weight
-        if total or mirrors.any():  # With no sender to show otherwise, it goes back to 1.
+        if total or keeps_off.any():  # With no sender to show otherwise, it goes back to 1.
             least, most = _YIELD_BOUNDS
             seen = min(max(math.exp(log_yield / (total or 1)), least), most)
             self._yield *= (seen / self._yield) ** min(1.0, seconds / _YIELD_MEMORY_S)

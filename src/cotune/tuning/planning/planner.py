@@ -13,6 +13,8 @@ from cotune.tuning.planning.damping import MoveBudget
 
 # Bounds the time of a pass. The next pass goes on where this one stopped.
 _MOST_ROUNDS = 10
+# A job that has trained for less may still be at an opening that was only a guess.
+_NEW_S = 15.0
 
 
 class Move(NamedTuple):
@@ -30,13 +32,14 @@ class Planner:
         self.capacity, self._priced = capacity, priced
         self.congestion = board.congestion(capacity)
         self.budget = MoveBudget(board.uses)
+        self._is_new = np.zeros(len(board.seats), bool)
 
     def revalue(self, weights: Reals, trained_s: Reals) -> None:
         """The objective is a weighted mean of log times, so a second is worth weight / time."""
         board = self.board
         rounds_left = board.progress_left * np.exp(board.chosen(board.log_rounds))
         value = weights / (trained_s + rounds_left * self.congestion.round_s)
-        board.value = value / value.sum()
+        board.value, self._is_new = value / value.sum(), trained_s < _NEW_S
         self._settle()
 
     def costs(self, row: int) -> Reals:
@@ -95,7 +98,7 @@ class Planner:
         if streams[present] and not streams[new] and unproven[new]:
             # Going back to one model ends the generation, and would end a trial with it.
             new = int(np.where(streams | unproven, np.inf, net).argmin())
-        is_urgent = gain > 0.5 and seat.grid.keeps_off[new] and not seat.momentum.has_moved
+        is_urgent = gain > 0.5 and seat.grid.keeps_off[new] and self._is_new[row]
         if least >= 0 or not self.move(row, new, bool(is_urgent)):
             return None
         old = seat.grid.settings[present]
