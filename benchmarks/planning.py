@@ -41,7 +41,7 @@ def scenario_text(jobs, pods, seconds):
         lines += [f"pods = {draws.sample(range(pods), 2)}", f'start = "{draws.randrange(60)} s"']
         lines += ['gradient = "1.5 GB"', f'compute = "{draws.randrange(300, 800)} ms"']
         lines += [f'recording = "{RECORDINGS / model}.csv"', f"target_loss = {TARGETS[model]}"]
-        lines += ["compute_jitter = 0.05", "loss_noise = 0.1", "mirror = true", "rest = true"]
+        lines += ["compute_jitter = 0.05", "loss_noise = 0.1", "mirror = true"]
         lines += [f'family = "{model}-{group % 8}"'] * (group % 2)
     return "\n".join(lines) + "\n"
 

@@ -172,7 +172,6 @@ class Forty:
                 "compute": f"{job.micro_batch_s * CROWDING:.3f} s",
                 "compute_jitter": COMPUTE_JITTER,
                 "mirror": True,
-                "rest": True,
                 "packed_bits": PACKED_BITS,
                 **TERMS[job.terms].options,
                 **recorded[job.model, job.terms],

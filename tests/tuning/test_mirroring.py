@@ -8,6 +8,7 @@ from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
 from cotune.lab.scenario.generator import write_toml
 from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.arrays import Grid
 from cotune.tuning.learning.timing import Timing
@@ -71,6 +72,12 @@ def test_the_single_knobs_never_mirror(tmp_path, policy):
     assert MIRRORED not in stays(job)
 
 
+def test_the_one_pod_rival_takes_the_whole_batch_in_the_largest_pod(tmp_path):
+    run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": [1, 3]}], "untuned")
+    outcome = run_policy(load(tmp_path / "mirroring.toml"), "one-pod")
+    assert outcome.geomean_s == pytest.approx(10 * 4 / 3, rel=0.06)
+
+
 def timed(job, setting, compute_s, sent=1500, attempts=1, steps=20):
     timing, transfers = Timing(), (Transfer(0, sent, sent / 1e9),)
     times = compute_s + 0.01 + sent / 1e9, compute_s, 0.0
@@ -121,5 +128,5 @@ def test_the_jobs_that_gain_most_for_a_byte_get_the_link(tmp_path):
 
 @pytest.mark.parametrize(("sizes", "landing"), [([3, 1], "rest"), ([2, 2], "mirror")])
 def test_only_uneven_pods_rest(tmp_path, sizes, landing):
-    _, (job,) = run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": sizes, "rest": True}])
+    _, (job,) = run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": sizes}])
     assert stays(job)[-1].landing == landing

@@ -13,11 +13,13 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     """The offered setting fewest doublings from `wanted`; of equals, the more precise."""
 
-    def distance(setting: Setting) -> tuple[bool, bool, float, float]:
+    def distance(setting: Setting) -> tuple[bool, bool, bool, float, float]:
         ratios = setting.bits / wanted.bits, setting.accumulation / wanted.accumulation
         doublings = round(sum(abs(math.log2(ratio)) for ratio in ratios), 9)
         is_unlike = setting.kind != wanted.kind
-        return is_unlike, setting.landing != wanted.landing, doublings, -setting.bits
+        # A job that may not stream comes nearest by sending nothing.
+        is_sum = wanted.kind.sends_weights and not setting.kind.keeps_off_spine
+        return is_unlike, setting.landing != wanted.landing, is_sum, doublings, -setting.bits
 
     return min(offered, key=distance)
 

@@ -11,6 +11,7 @@ from cotune.history.results import results
 from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.snapshot import snapshot
+from cotune.lab.simulator.comparison import resolve
 from cotune.lab.simulator.simulation import Simulation, simulate
 
 JOB = {"name": "a", "workers": 2, "gradient": "1 GB", "compute": "1 s", "max_steps": 60}
@@ -23,8 +24,8 @@ def loaded(folder, *changes, **tables):
     return load(path)
 
 
-def steps_of(scenario):
-    return [it.measurement for it in simulate(scenario, "joint") if isinstance(it, StepMeasured)]
+def steps_of(scenario, policy="joint"):
+    return [it.measurement for it in simulate(scenario, policy) if isinstance(it, StepMeasured)]
 
 
 @pytest.mark.parametrize(("packing", "bits"), [({}, 11), ({"packed_bits": 6}, 6)])
@@ -61,8 +62,15 @@ def test_terms_that_no_script_could_give_are_refused(tmp_path, changes, said):
         loaded(tmp_path, changes)
 
 
+def test_the_best_fixed_setting_keeps_to_each_owners_terms(tmp_path):
+    scenario = loaded(tmp_path, {"mirror": True}, {"name": "b", "tolerance": 0.02})
+    steps = steps_of(*resolve(scenario, "best-fixed"))
+    assert {(it.job, it.setting.can_harm) for it in steps} == {("a", False), ("b", True)}
+
+
 def test_a_snapshot_of_a_running_fleet_foretells_the_rest_of_its_run(tmp_path):
     terms = {"packed_bits": 6}, {"min_bits": 2.7}, {"pin": [32, 1]}, {"pods": [1]}
+    terms += ({"mirror": True, "workers": 5, "pod_sizes": [4, 1]},)
     jobs = [it | {"name": str(number), "max_steps": 200} for number, it in enumerate(terms)]
     events, taken = [], []
     simulation = Simulation(loaded(tmp_path, *jobs), "joint", events.append)

@@ -37,7 +37,7 @@ class Profile(Struct, frozen=True):
     gradient_bytes: int = 0
     length: int | None = None
     # Its terms, unless they alone do not tell what it may run.
-    terms: dict[str, float] | None = None
+    terms: dict[str, float | bool] | None = None
     # What a value lately took at 16 bits.
     packed_bits: float | None = None
 
@@ -89,7 +89,7 @@ def profile_of(spec: JobSpec, weight: float, books: Bookkeeper) -> Profile | Non
     )
 
 
-def _terms(spec: JobSpec) -> dict[str, float] | None:
+def _terms(spec: JobSpec) -> dict[str, float | bool] | None:
     if not (spec.limits and spec.finite) or spec.doubts or spec.mode != "full":
         return None
     if (limits := Limits.of(spec)).is_pinned or limits.extra_training:
@@ -97,6 +97,7 @@ def _terms(spec: JobSpec) -> dict[str, float] | None:
     said = {name: getattr(limits, name) for name in Overrides.__struct_fields__}
     if not any(each.kind.pods_differ for each in spec.harmless):
         said["tolerance"] = None
+    said["mirror"] = any(each.kind.keeps_off_spine for each in spec.harmless) or None
     return {name: value for name, value in said.items() if value is not None}
 
 

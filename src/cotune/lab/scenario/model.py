@@ -100,7 +100,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     def limits(self) -> Limits:
         """With a target, it stands for a script that has given `max_accumulation`."""
         usual = None if self.max_steps else DEFAULT_MAX_ACCUMULATION
-        mirrors = any(run.setting.kind.repeats_compute for run in self.recording.runs)
+        mirrors = any(run.setting.kind.keeps_off_spine for run in self.recording.runs)
         return Limits(
             target="none" if self.max_steps else "held-out" if self.averages else "training",
             has_budget=bool(self.max_steps),
@@ -139,7 +139,9 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             weight=self.weight,
             first_pod=self.pod_of(0),
         )
-        return decide_terms(spec, self.limits).placed(self.pod_sizes)
+        spec = decide_terms(spec, self.limits)  # It may add twins that the recording lacks.
+        harmless = tuple(each for each in spec.harmless if each in offered)
+        return replace(spec, offered=offered, harmless=harmless).placed(self.pod_sizes)
 
     def scaled(self, factor: float) -> "ReplayJob":
         whole = self.stand_in.gradient_bytes

@@ -45,6 +45,8 @@ def _job(job: JobStatus, profile: Profile, steps: int) -> Table:
         "max_steps": max(profile.length - job.step, 1) if profile.length else steps,
         "weight": job.weight,
     }
+    if len(set(sizes := [profile.pod_sizes.get(pod, 0) for pod in job.pods])) > 1:
+        table["pod_sizes"] = sizes
     if profile.packed_bits:
         table["packed_bits"] = round(min(profile.packed_bits, HALF_BITS), 3)
     if profile.terms is not None and not job.pinned:

@@ -103,7 +103,7 @@ def compute_only_s(scenario: Scenario) -> float | None:
 class _Search:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario, self._jobs = scenario, replay_jobs(scenario)
-        self._menus = [job.offered for job in self._jobs]
+        self._menus = [_within_terms(job) for job in self._jobs]
         # By job and setting. What a shorter menu lacks never gets there.
         self._paces = np.ones((len(self._jobs), max(map(len, self._menus)), len(Pace._fields)))
         self._paces[..., 0] = math.inf
@@ -124,7 +124,8 @@ class _Search:
             settings.setdefault(tuple(picks), setting)
         names = [_fixed_name(setting) for setting in settings.values()]
         scores = self._scores(np.array(list(settings)))
-        return [Entrant(names[each], names[each]) for each in _finalists(scores, FIXED_FINALISTS)]
+        menus = tuple(self._menus) * any(job.max_steps for job in self._jobs)
+        return [Entrant(names[it], names[it], menus) for it in _finalists(scores, FIXED_FINALISTS)]
 
     def per_job(self) -> list[Entrant]:
         priced = self._alone_s.argmin(axis=2)
@@ -184,6 +185,12 @@ class _Search:
         paces[hopeless, 0] = 1
         scores = mean_log_times(self._scenario, self._jobs, paces) + 100 * hopeless.sum(axis=1)
         return np.asarray(scores[places.ravel()])
+
+
+def _within_terms(job: ReplayJob) -> tuple[Setting, ...]:
+    """A budget's recording shows no harm, so only its owner's word can allow a lossy setting."""
+    spec = job.spec()
+    return tuple(it for it in job.offered if not (job.max_steps and spec.needs_word(it)))
 
 
 def _finalists(scores: Reals, most: int) -> Iterator[int]:
