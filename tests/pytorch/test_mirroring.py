@@ -60,12 +60,16 @@ def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0,
     model = model()
     optimizer = torch.optim.SGD(model.parameters(), 0.05, momentum=0.9)
     given = {"epochs": 2, "accumulation": 2, "pin": pin, "seed": seed} | options
-    job, seen = Job(model, optimizer, loader(), **given), {"own": [], "replicas": 0, "steps": []}
+    job, seen = (
+        Job(model, optimizer, loader(), **given),
+        {"own": [], "last": [], "replicas": 0, "steps": []},
+    )
     for step in job.steps():
         for inputs, labels in step:
             loss = cross_entropy(model(inputs), labels, reduction="sum")
             step.backward(loss, count=len(labels))
             seen["own"] += [] if step.is_replica else inputs[:, 0].tolist()
+            seen["last"] += [] if step.is_replica else [step.is_last]
             seen["replicas"] += step.is_replica
             model.passes = getattr(model, "passes", 0) + 1
         if (result := step.commit()).outcome != "aborted":
@@ -102,7 +106,7 @@ def test_each_place_counts_once(tmp_path, workers, pod_size, loader):
     assert 0 < others[1][0]["replicas"] < others[0][0]["replicas"]
     for ranks in others:
         for ours, theirs in zip(ranks, summed, strict=True):
-            for name in "own", "passes", "draws":
+            for name in "own", "last", "passes", "draws":
                 assert ours[name] == theirs[name]
             np.testing.assert_allclose(ours["weights"], theirs["weights"], atol=1e-5)
             np.testing.assert_allclose(ours["steps"], theirs["steps"], rtol=1e-3)
@@ -172,6 +176,24 @@ def test_passes_that_write_to_the_weights_are_done_again_and_summed(tmp_path):
         assert (ours["weights"] == theirs["weights"]).all()
 
 
+def by_hand(reads_steps):
+    model = classifier()
+    optimizer, rows = torch.optim.SGD(model.parameters(), 0.1), 0
+    job = Job(model, optimizer, points(), max_steps=3, min_bits=32)
+    for step in job.steps():
+        optimizer.param_groups[0]["lr"] = 0.01 * (1 + (job.own_steps if reads_steps else rows))
+        for inputs, labels in step:
+            step.backward(cross_entropy(model(inputs), labels), count=1)
+            rows += len(labels)
+        step.commit()
+    return job._learner.mirror.refusal
+
+
+def test_a_rate_that_follows_a_count_of_the_scripts_own_ends_mirroring(tmp_path):
+    (own, _), (jobs, _) = launch(tmp_path, partial(by_hand, False), partial(by_hand, True))
+    assert "count of the script's own" in own and not jobs
+
+
 def wide():
     torch.manual_seed(0)
     return nn.Sequential(nn.Linear(8, 4096), nn.Tanh(), nn.Linear(4096, 3), Summing())
@@ -218,10 +240,9 @@ def test_a_script_that_draws_its_own_batches_gets_each_place_in_both_pods(tmp_pa
     assert len({it for _, it in lead}) == 24
 
 
-def terms(kind=Job, data=points, **options):
+def terms(kind=Job, data=points, model=classifier, **options):
     """The script's limits, as it would tell them on two workers."""
-    model = classifier()
-    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    optimizer = torch.optim.SGD((model := model()).parameters(), 0.1)
     made = {name: it(optimizer) for name, it in options.items() if name in ("scheduler", "shared")}
     with pytest.MonkeyPatch.context() as patch:
         for name, value in {"RANK": "0", "WORLD_SIZE": "2", "COTUNE_DISABLE": "1"}.items():
@@ -237,6 +258,14 @@ class Stateful(Kept, Dataset):
 
     def __getitem__(self, row):
         return row
+
+
+class Noting(nn.Identity):
+    def get_extra_state(self):
+        return {}
+
+    def set_extra_state(self, state):
+        pass
 
 
 def falling(optimizer):
@@ -256,6 +285,7 @@ RESUMABLE = {"kind": Session, "data": lambda: Resumable(points())}
         ({"epochs": None}, "where it ends"),
         ({"shared": lambda _: {"tokens": Kept(count=0)}}, "'tokens'"),
         ({"state": {"memory": Kept(count=0)}}, "'memory'"),
+        ({"model": lambda: classifier().append(Noting())}, "extra state"),
         ({"scheduler": falling, "stateful_schedule": True}, "stateful"),
         ({"kind": Session, "data": lambda: None, "epochs": None, "max_steps": 9}, "own batches"),
     ],

@@ -20,6 +20,16 @@ def test_it_ends_as_under_the_stock_library(issue_ticket, tmp_path, cell):
     assert Table(tmp_path).run(cell, issue_ticket) == []
 
 
+@pytest.mark.parametrize(
+    "cell",
+    [Cell("RaggedParts", it, "mirror", 1) for it in INTERFACES[1:]]
+    + [Cell("BoundsNorms", "session", "mirror", 1)],
+    ids=str,
+)
+def test_so_it_does_if_it_mirrors_at_seeded_steps(issue_ticket, tmp_path, cell):
+    assert Table(tmp_path).run(cell, issue_ticket) == []
+
+
 @pytest.mark.parametrize("visit", [33, 37], ids=["between epochs", "in an epoch"])
 @pytest.mark.parametrize(
     ("row", "interface", "sizes"),

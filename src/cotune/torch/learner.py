@@ -141,6 +141,8 @@ class Learner(Generic[Batch]):
     _budget: StepBudget = field(init=False)
     pass_writes: PassWrites = field(default_factory=PassWrites)
     mirror: Mirror = field(init=False)
+    # The state of PyTorch's global generator as the script began its loop.
+    origin: bytes = b""
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -611,7 +613,7 @@ class Learner(Generic[Batch]):
         if not self.leads:
             return None
         frozen, batches = filterfalse(is_sharded, self.gradients.frozen), self.batches
-        buffers, seed = self.buffers.offer_all(frozen), mix(batches.origin, self.state.stage)
+        buffers, seed = self.buffers.offer_all(frozen), mix(self.origin, self.state.stage)
         return Offer(buffers, batches.offer(), batches.offer_doubted(), seed).pack()
 
     def adopt_start(self, packed: bytes) -> None:

@@ -280,7 +280,7 @@ class Session(Generic[Batch]):
         """Joins the other workers, and on leaving sets `outcome`."""
         if self._started:
             raise CotuneError("job.steps() covers every epoch, and runs once; pass epochs=N")
-        self._started = True
+        self._started, self._learner.origin = True, self.data.drawn()["torch"]
         refuse_other_group(self.rank, self.workers)
         try:
             with ExitStack() as stack:
@@ -491,6 +491,7 @@ class Session(Generic[Batch]):
             "it has a process group": self.has_group,
             "it draws its own batches": not data.elastic,
             f"its object {min(own, default='')!r} may count micro-batches": own,
+            "its model has extra state": any(map(_has_extra_state, self.model.modules())),
             "its scheduler is stateful": self.rates.is_stateful and not self.rates.lr,
             "only its script knows where it ends": not limits.has_budget
             and limits.target == "none",
@@ -518,3 +519,7 @@ class Session(Generic[Batch]):
             name = self._spec.name
             with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
                 history.write(TargetReached(time.time(), name, self.progress.step))
+
+
+def _has_extra_state(module: nn.Module) -> bool:
+    return type(module).get_extra_state is not nn.Module.get_extra_state

@@ -61,8 +61,6 @@ class Source(ABC, Generic[Batch]):
     _generators: Generators
     # How the names of those begin that draw the order.
     _of_order: tuple[str, ...] = ()
-    # PyTorch's global generator as the job was made.
-    origin = 0
 
     @abstractmethod
     def seek(self, epoch: int, position: int) -> int:
@@ -111,9 +109,8 @@ class Source(ABC, Generic[Batch]):
     def more(self) -> bool:
         return True
 
-    @property
-    def may_have_more(self) -> bool:
-        """Unlike `more`, it loads no batch."""
+    def may_have(self, count: int) -> bool:
+        """So many more micro-batches. Unlike `more`, it loads no batch."""
         return True
 
     @property
@@ -276,7 +273,7 @@ class OwnData(Source[None]):
             )
         self._reader, self._place, self.workers = reader, [*worker[:2]], worker.workers
         self._generators = worker.generators(parts_of(reader, "data"))
-        self._rank, self.origin = worker.rank, mix(self.drawn()["torch"])
+        self._rank = worker.rank
         # What a checkpoint gave waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
         self._mark: Mapping[str, Any] | None = None

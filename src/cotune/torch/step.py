@@ -53,7 +53,7 @@ class SessionStep(Generic[Batch]):
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
             batch = self.next_batch()
-            with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self.is_last):
+            with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self._ends_sum):
                 yield batch
             self.mirror.end_pass()
             if self._awaits_loss:
@@ -110,9 +110,9 @@ class SessionStep(Generic[Batch]):
         """For a subclass that makes the passes. It scales a sum over `count` as fp16 needs."""
         loss_scale = self._learner.loss_scale
         if (divisor := loss_scale.divisor(count * self.setting.accumulation)) == 1:
-            return self._engine.backward(loss_scale.scale(loss), self.is_last)
+            return self._engine.backward(loss_scale.scale(loss), self._ends_sum)
         with self.gradients.weighing(divisor):
-            self._engine.backward(loss_scale.scale(loss.float() / divisor), self.is_last)
+            self._engine.backward(loss_scale.scale(loss.float() / divisor), self._ends_sum)
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
@@ -196,8 +196,23 @@ class SessionStep(Generic[Batch]):
 
     @property
     def is_last(self) -> bool:
-        """Whether the present micro-batch is known to be. It loads none, as that is in use."""
-        return not (self.loaded or (self.taken < self.micro_batches and self.data.may_have_more))
+        """Whether the present micro-batch is known to be the last of the rank that owns it."""
+        place_of, later = (
+            self.mirror.place_of,
+            range(self.given, max(self.micro_batches, self.taken)),
+        )
+        own = (it for it in later if place_of(it) == place_of(max(self.given - 1, 0)))
+        return not any(map(self._may_come, islice(own, 1)))
+
+    @property
+    def _ends_sum(self) -> bool:
+        return not self._may_come(self.given)
+
+    def _may_come(self, number: int) -> bool:
+        """That micro-batch of the step. It loads none, as the present one is in use."""
+        if number < self.taken:
+            return True
+        return number < self.micro_batches and self.data.may_have(number - self.taken + 1)
 
     @property
     def can_load(self) -> bool:

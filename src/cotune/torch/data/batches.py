@@ -45,6 +45,8 @@ class Batches(Source[Batch]):
     the objects that the script has asked to be saved.
     """
 
+    _of_order = OF_SAMPLERS
+
     def __init__(
         self,
         loader: Iterable[Batch],
@@ -84,7 +86,6 @@ class Batches(Source[Batch]):
         if strided and (it := self._splitter):
             self.order = mix(it.shuffle, it.shuffle and it.seed, it.total_size)
         self.elastic = self._dealt or strided or workers == 1
-        self.origin, self._of_order = self._origins["torch"], OF_SAMPLERS
         self._even = self.deal = dealing.Deal(dealing.rows_of((), workers))
         # The batch size, if any worker can also load any part of a batch; else 0.
         by_sample = self.elastic and self._indexed and sys.platform == "linux"
@@ -152,9 +153,8 @@ class Batches(Source[Batch]):
     def more(self) -> bool:
         return bool(self._ahead) or self._read()
 
-    @property
-    def may_have_more(self) -> bool:
-        return not self._indexed or self.more
+    def may_have(self, count: int) -> bool:
+        return not self._indexed or all(self._read() for _ in range(count - len(self._ahead)))
 
     @property
     def next_samples(self) -> int | None:
