@@ -89,6 +89,8 @@ class Cell(NamedTuple):
             return f"it has no twin at another size, as {recipe.depends_on_size}"
         if self.kind == "mirror" and (why := recipe.unlike_if_mirrored):
             return f"no stock run is a mirrored one's twin, as {why}"
+        if self.kind == "mirror" and self.interface == "lightning" and recipe.has("sampler"):
+            return "it may not mirror, as Lightning splits a script's own sampler"
         if self.kind == "rebatch" and (recipe.has("after_step") or recipe.saves_every):
             return "it has no twin at another batch, as it acts once for each step"
         if self.kind == "rebatch" and recipe.patience and not self._is_hosted:

@@ -57,7 +57,7 @@ class Counting(nn.Module):
 
 
 def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0, **options):
-    model = model()
+    model, export = model(), options.pop("export", None)
     optimizer = torch.optim.SGD(model.parameters(), 0.05, momentum=0.9)
     given = {"epochs": 2, "accumulation": 2, "pin": pin, "seed": seed} | options
     job, seen = (
@@ -74,6 +74,8 @@ def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0,
             model.passes = getattr(model, "passes", 0) + 1
         if (result := step.commit()).outcome != "aborted":
             seen["steps"].append((result.loss, result.samples_seen, job.progress.noise_scale or 0))
+    if export:
+        job.export(export)
     buffers = [it.flatten().float() for it in model.buffers()]
     return seen | {
         "weights": np.concatenate([weights(model), *buffers]),
@@ -137,13 +139,15 @@ class Noisy(Dataset):
         return inputs + 0.1 * noise, label
 
 
-def noisy(seed, processes):
+def noisy(seed, processes, **options):
     def model():
         made = classifier(dropout=0.5)
         torch.manual_seed(seed + 100 * int(os.environ["RANK"]))
         return made
 
-    return train(MIRRORS, model, lambda: DataLoader(Noisy(), 2, num_workers=processes), seed=None)
+    return train(
+        MIRRORS, model, lambda: DataLoader(Noisy(), 2, num_workers=processes), None, **options
+    )
 
 
 def test_random_numbers_follow_from_the_seed(tmp_path):
@@ -156,6 +160,19 @@ def test_random_numbers_follow_from_the_seed(tmp_path):
     for lead, twin in runs:  # A mismatch would have ended the mirroring.
         assert lead["replicas"] == twin["replicas"] == 20
         assert len({*lead["own"], *twin["own"]}) == 80
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_a_resume_draws_the_numbers_of_an_unbroken_run(tmp_path, processes):
+    runs = (
+        partial(noisy, 1, processes),
+        partial(noisy, 1, processes, max_steps=3, export=tmp_path / "out"),
+        partial(noisy, 2, processes, resume=tmp_path / "out"),
+    )
+    (unbroken, _), _, (resumed, _) = launch(
+        tmp_path, *(partial(it, data_id="noisy") for it in runs)
+    )
+    assert resumed["replicas"] == 14 and (resumed["weights"] == unbroken["weights"]).all()
 
 
 class Taught(nn.Module):

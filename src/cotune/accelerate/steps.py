@@ -183,24 +183,30 @@ class Steps:
         job.holding.take_back_step()
         done.drop_unchanged()
         self.step, left_over, self._left_over = None, self._left_over, 0
-        while (step := self._next_step()) and step.mirror.is_on:  # It has only its own gradient.
-            step.mirror.objects, step.micro_batches = True, 0
-            step.commit()
-        if not step:
+        if not (step := self._next_step()):
             return None
         self._left_over = left_over
         self._begin(step)
-        if len(step.peek(len(self._losses))) < len(self._losses):
+        step.mirror.objects = step.mirror.is_on  # It has kept only its own gradient.
+        if len(step.peek_at(job.rank, len(self._losses))) < len(self._losses):
             raise CotuneError("a step was aborted as the accumulation fell: launch the job again")
         loss = torch.zeros((), requires_grad=True)
         for number, booked in enumerate(self._losses, 1):
+            self._pass_over_replicas(step)
             step.next_batch()
             if number == len(self._losses):  # Its gradient is the kept one.
                 loss = loss + sum((parameter * it).sum() for parameter, it in kept)
             job.backward(loss, self._weight, booked, count=1)
+        self._pass_over_replicas(step)
         done.put_back()
         job.data.generators.restore(draws)
         return step  # type: ignore[no-any-return]
+
+    def _pass_over_replicas(self, step: Step[Any]) -> None:
+        while step.mirror.is_replica(step.given) and step.has_more:
+            step.next_batch()
+            self._job.pass_over(count=1)
+        step.mirror.end_pass()
 
     def drop(self, step: Step[Any]) -> None:
         """Stock would carry its gradient into the next epoch, which no step of a job spans."""

@@ -322,6 +322,7 @@ class Learner(Generic[Batch]):
                 self.mirror.refuse(_WRITES)
         ends = self.ends_together and self.state.progress.finished
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
+        self.mirror.objects |= ends and self.mirror.is_on  # Only a sum shows whether all ranks end.
         objects = self.mirror.objects or self.resizer.objects
         votes = more, self.asks_to_stop, self.claims_target, objects
         sums = count, loss, micro_batches, samples

@@ -97,7 +97,7 @@ class Source(ABC, Generic[Batch]):
     def unshared(self) -> str:
         """Why another rank could not make this one's micro-batches again, if so."""
         if not self.elastic:
-            return "each rank reads its own part of the data. Let the job split the loader"
+            return "each rank reads its own part of the data, and by no stock DistributedSampler"
         return "the dataset or collate function has a state" * self.is_irreplaceable
 
     @property

@@ -1,0 +1,56 @@
+# What a script sees of a mirrored step
+
+**Problem.** In a mirrored step a worker makes other ranks' passes. Every pod must get the same bits from them, and no hash shows what else they do.
+In a trial, row counters doubled, a warm-up by such a counter moved the weights by 2%, and Hugging Face logged a loss of 7.35 for 3.68.
+[mirrored-rounds.md](mirrored-rounds.md) has the round.
+
+## Random numbers
+
+| option | result |
+| --- | --- |
+| a copy of the twin's generators | One draw on rank 0 between steps made every later step mismatch, in the trial. |
+| a seed from the step and the place | A loader's process fetches ahead, and does not know the step. |
+| a seed from the epoch and the batch's position in it | Chosen. It needs no state but the job's seed, which a checkpoint holds. |
+
+The job's seed comes from PyTorch's generator alone. Many scripts seed only that one, and Python's or NumPy's would then make no two runs equal.
+It was first taken as the job was made, which missed a script that seeds just before its loop.
+
+A loader's process is seeded as it unpickles the batch's indices, and is put back after collating. Without that, twins would leave a mirrored step with equal
+generators, and augment alike ever after. The generators that draw the order are left alone.
+
+## What a pass writes
+
+Each place has its own view of the buffers and of the modules' attributes, which are swapped as the place changes. Swapping buffers alone was not enough:
+a module notes a cache's length in an attribute. All pods offer the first place's buffers, so the offer is hashed and need not cross.
+
+Weights have no such views, as comparing them after each pass would read the model again. The step's hash shows a write for nothing. That step is then
+aborted and mirroring ends. So a mirrored step always copies the weights first, as a summed one does only for a small model.
+
+## Counting once
+
+A worker tallies all of its places, as the lead's pod commits alone. The noise scale needs each place's gradient, and the worker has only their sum. So the sketch's
+8,192 coordinates are read after each pass, and the differences go to the place. A place's norm is the sum's, times its share of those values. In the test of three layouts, the noise
+scale is within 0.1% of a summed run's, and the outlier check's baseline within 5%.
+
+The first design had each place tallied by its owner, and the tallies summed over all pods. That puts the spine's delay in every step.
+
+## Who needs the keyword
+
+The contract has always let a step give a worker any number of micro-batches. But that was rare, so a script that counts them seems to work.
+
+| default | why not |
+| --- | --- |
+| any `Job` with a schedule and an end | A registered count of tokens may drive a temperature or a loss's weight, and not only the rate. |
+| watch whether registered objects change inside a pass | A script adds up in a local variable, and registers it after the step. |
+| only a script that has registered nothing that could count | Chosen. By the contract, training then depends on no count of its own. |
+
+The price is that a script with a best-so-far tracker in `shared` needs the keyword. The reference workloads had registered a count for their warm-up, and now read the job's.
+
+A rate that is set by hand, or by a stateful `lr`, ends default mirroring if the script never reads `own_steps`. That is seen only after an update, so a job that opens mirrored has by then
+run two steps' replicas through an unregistered counter.
+
+## Wrong guesses
+
+- `step.is_last` first meant the worker's last pass. A penalty that is added there was then added once for each lane, and not once for each rank.
+- Accelerate sends an aborted step's gradient again, and has kept only its own. It first refused a mirrored step with an empty one. A following pod cannot abort a step, so it would have applied one that its script never saw.
+- Hugging Face's counts of labels assumed that no rank is a step ahead.
