@@ -4,7 +4,7 @@ import ctypes
 import random
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import lru_cache, partial
 from operator import methodcaller
 from types import ModuleType
 from typing import Any, TypeAlias
@@ -123,10 +123,11 @@ def _undoing(generator: Any) -> Callable[[], object]:
         return partial(setattr, generator.bit_generator, "state", generator.bit_generator.state)
     if hasattr(generator, "getstate"):
         return partial(generator.setstate, generator.getstate())
-    state = generator.get_state(legacy=False)
-    if "key" in state["state"]:  # NumPy reads a list five times as fast.
-        state["state"]["key"] = state["state"]["key"].tolist()
-    return partial(generator.set_state, state)
+    return partial(generator.set_state, _decoded(_READERS.get(id(generator), state_of)(generator)))
+
+
+# NumPy takes 50 µs to give a state, and the script's seldom changes between two passes.
+_decoded = lru_cache(4)(msgspec.json.decode)
 
 
 def parts_of(
