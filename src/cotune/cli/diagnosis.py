@@ -59,7 +59,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
         yield f"What may be quicker{' next time' * has_ended}, though only a run can tell:"
         yield from map(_advice_line, explanation.advice)
         if not has_ended:
-            yield "`cotune terms` sets tolerance, min_bits or max_accumulation with no relaunch."
+            yield "`cotune terms` sets tolerance, min_bits, max_accumulation or mirror at once."
 
 
 def _beside_one_pod(job: JobStatus) -> Iterator[str]:

@@ -95,6 +95,7 @@ def _terms(spec: JobSpec) -> dict[str, float | bool] | None:
     if (limits := Limits.of(spec)).is_pinned or limits.extra_training:
         return None
     said = {name: getattr(limits, name) for name in Overrides.__struct_fields__}
+    said["mirror"] = spec.may_mirror or None
     if not any(each.kind.pods_differ for each in spec.harmless):
         said["tolerance"] = None
     said["mirror"] = any(each.kind.keeps_off_spine for each in spec.harmless) or None
