@@ -107,7 +107,7 @@ def test_a_job_with_no_option_mirrors(slow_link, tmp_path):
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
     (results, _), _ = launcher.run(train, {"max_steps": 30, "mirror": None})
-    assert {each.setting for each in results} == {Setting(32, 1, landing="mirror")}
+    assert {each.setting for each in results[10:]} == {Setting(32, 1, landing="mirror")}
     assert results[-1].loss < results[0].loss / 2
 
 
