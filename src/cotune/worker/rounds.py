@@ -153,7 +153,9 @@ class Rounds:
         self.trip: Trip | None = None
         # So they are if it is mirrored. This holds until the next round begins.
         self.mirrors = False
+        # On a head: its pod's vote, and since when that has waited for other pods.
         self._held: Ready | None = None
+        self._held_at = 0.0
         self._caster: asyncio.Task[None] | None = None
         self._foreign_stamps: tuple[Stamp, ...] = ()
         self._verdict: asyncio.Future[Committed | None] | None = None
@@ -445,7 +447,9 @@ class Rounds:
     def _conclude(self, held: Ready) -> Committed | Objection | None:
         if self.trip:
             return self.trip.conclude(held, self.troubled)
-        self._held = held
+        self._held_at = self._held_at if self._held else self.clock()
+        waited_s = self.clock() - self._held_at
+        self._held = msgspec.structs.replace(held, compute_and_spine_s=held.compute_s + waited_s)
         try:
             return self.mirror.conclude(held)
         except WeightsDiffer as error:

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from cotune.core.configuration import Setting
-from cotune.history.events import Regrouped, RoundApplied
+from cotune.history.events import Regrouped, RoundApplied, StepMeasured
 from cotune.worker.core import mirror
 from rigs.explorer import broken, cluster
 from rigs.explorer.schedule import Faults, explore, judge
@@ -96,6 +96,7 @@ def test_the_lead_stops_at_the_end_of_its_window(mirroring):
     world.at(7, lambda: world.ranks[1].process.resume())
     assert world.run() and judge(world) == []
     assert mirror.MOST_AHEAD <= lag_at(world, 7) <= mirror.MOST_AHEAD + 1
+    assert max(it.measurement.parts.spine_s for it in world.of(StepMeasured)) > 2
 
 
 def test_a_job_offers_no_mirrored_setting_while_a_replica_runs_0_5_1(monkeypatch):
