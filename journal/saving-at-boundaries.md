@@ -50,7 +50,8 @@ A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which th
 A save from `step_done()`, or one that leaves a busy rank out, lacks the rest of that rank's work for the step. The relaunch had other draws, or lacked a best loss, in silence.
 Now each rank's own part says whether its work was cut short, and whether the script was ever seen to draw there or, after `step_done()`, to change its objects (`torch/checkpoint/late_work.py`).
 Once both are known of a job, from any ranks, it is refused until it passes `keep=["step"]`. That may be at the load, or at the relaunch's next evaluation.
-Draws that are under way at the signal count too, unless the script has come back from an earlier `step_done()` with none. They may be inside `fork_rng`, which nothing shows, so the job asks.
+Draws that are under way at the signal count too, but only without `step_done()`. Counting them after it was a mistake: nothing shows that they are inside `fork_rng`, so five exact scripts of the table were refused when a signal met a launch's first evaluation.
+A script that does not fork is still refused, at its next evaluation.
 
 To refuse every such save, or to go back to a checkpoint, would be exact in all cases. Both were rejected, as they would cost a script that keeps the contract a launch or its steps at each signal in a long evaluation.
 So `step_done()` is still believed where nothing speaks against it: if the only work of the whole run was the part that was cut off, or it writes only to weights, the optimizer or unregistered objects.

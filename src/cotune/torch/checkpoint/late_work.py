@@ -20,8 +20,8 @@ class LateWork:
 
     def __init__(self, draws: Callable[[], States], is_waived: bool) -> None:
         self._draws, self._is_waived = draws, is_waived
-        # After which of the two the script has worked; has once not; and has been cut short.
-        self._seen, self._spared, self._cut = set[str](), set[str](), set[str]()
+        # After which of the two the script has worked, and has been cut short.
+        self._seen, self._cut = set[str](), set[str]()
         # Which of them a save without the script would lack the sequel of; and the state there.
         self._after, self.drawn = "", States()
         self._has_changed: Callable[[], bool] = bool
@@ -39,7 +39,8 @@ class LateWork:
         self._after = after if has_worked and after == DONE else ""
         if self._after and DONE not in self._seen:
             _log.warning(f"the script {_WORKS}, which no snapshot holds. {_REMEDY}", DONE)
-        (self._seen if has_worked else self._spared).add(after)
+        if has_worked:
+            self._seen.add(after)
         self._refuse()
 
     def mark(self, own_part: bytes, has_left: bool) -> bytes:
@@ -47,7 +48,8 @@ class LateWork:
         after, drawn = self._after, self.drawn
         if not (after and own_part) or (has_left and drawn):
             return own_part
-        has_drawn = drawn and after not in self._spared & {DONE} and drawn != self._draws()
+        # After `step_done`, draws that are under way may be inside `fork_rng`, as the manual asks.
+        has_drawn = drawn and after == COMMIT and drawn != self._draws()
         tree = snapshots.unpack([own_part])[0]
         seen = {*self._seen, after} if has_drawn else self._seen
         tree["own"][NAME] = {"seen": sorted(seen), "cut": sorted({*self._cut, after})}
