@@ -14,6 +14,7 @@ from cotune.core.drift import Drift
 from cotune.core.harm import Doubt
 from cotune.lab.workloads.attention import Lion
 from cotune.torch import Job
+from cotune.torch.update.travel import Travel
 from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 from tests.pytorch.test_default import slow_link  # noqa: F401
 from tests.pytorch.test_premises import run  # noqa: F401
@@ -130,6 +131,16 @@ def test_the_tuner_is_told_only_of_the_bits_that_a_reading_has_called_for():
     unread, calm, stiff = (trained(job, 12) and job.signals for job in jobs)
     assert unread.needed_bits == 0 < unread.bought_bits
     assert calm.needed_bits < calm.bought_bits / 4 and stiff.needed_bits > stiff.bought_bits / 2
+
+
+def test_a_large_table_of_idle_rows_hides_no_travel():
+    small, table = torch.ones(1000), torch.ones(50_000)
+    travel = Travel([small, table], torch.optim.Adam([small]))
+    for _ in range(16):
+        small += torch.linspace(0.1, 0.2, 1000)
+        table[:400] += 0.01
+        travel.observe(2048, 0.02, streams=False)
+    assert travel.allows_streaming is False
 
 
 def test_a_pin_buys_none():

@@ -8,7 +8,6 @@ has the runs behind each number.
 from collections import deque
 from collections.abc import Sequence
 
-import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
@@ -47,9 +46,9 @@ class Travel:
         if self._steps % _EVERY:
             return
         self._samples.append([*map(sample_of, self._weights)])
-        sizes = [local(each).numel() for each in self._weights]
-        shares = map(_share, self._samples[0], self._samples[-1])
-        self.reading = sum(size * it for size, it in zip(sizes, shares, strict=True)) / sum(sizes)
+        sizes = (local(each).numel() for each in self._weights)
+        parts = [*map(_part, sizes, self._samples[0], self._samples[-1])]
+        self.reading = sum(a * b for a, b in parts) / (sum(a for a, _ in parts) or 1)
         if span := len(self._samples) - 1:
             self.reading *= (_SPAN / span) ** 2
             budget = _BUDGET if has_long_momentum(self._optimizer) else _BUDGET / 2
@@ -58,6 +57,11 @@ class Travel:
                 self.allows_streaming &= allowance >= _SMALL_COUNTS_HARM
 
 
-def _share(old: Tensor, new: Tensor) -> float:
-    square = float(torch.dist(old, new)) ** 2
-    return square and square / max(float(new @ new), square)
+def _part(size: int, old: Tensor, new: Tensor) -> tuple[float, float]:
+    """How many of a tensor's values move, and its travel. A table's idle rows must hide nothing."""
+    squares = (new - old).square()
+    if not (total := float(squares.sum())) > 0:
+        return 0.0, 0.0
+    # For normal noise it is 1.
+    evenness = 3 / len(squares) / float((squares / total).square().sum())
+    return size * min(evenness, 1.0), total / max(float(new @ new), total)
