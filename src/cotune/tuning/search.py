@@ -30,7 +30,7 @@ from cotune.tuning.planning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
-_MOST_OUTLOOKS = 16
+_MOST_OUTLOOKS = 12
 # A job that averages opens at its `enough_bits`, or at what crosses in so many intervals. From
 # the least, its workers come down to the ladder's end by themselves.
 _LEAST_OPENING_BITS, _OPENING_INTERVALS = 1 / 16, 1.5

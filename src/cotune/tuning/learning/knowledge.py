@@ -1,5 +1,6 @@
 """All that has been learned about jobs and families, and its form in the ledger."""
 
+import math
 from contextlib import suppress
 from typing import TypeVar
 
@@ -16,6 +17,8 @@ FORMAT = 2
 # Families are remembered after their last job ends, the most recent first: this many with their
 # traces, and more with their failures alone. That bounds the shared memory to about 100 kB.
 _KEPT_WHOLE, _KEPT_FAMILIES = 8, 64
+# In a larger fleet, jobs take turns to have their losses judged.
+_MOST_CHECKED = 200
 
 _State = TypeVar("_State")
 
@@ -37,7 +40,7 @@ def decode(memory: bytes | None, kind: type[_State]) -> _State | None:
 
 class Knowledge:
     def __init__(self, levers: Levers) -> None:
-        self._levers = levers
+        self._levers, self._passes = levers, 0
         self.beliefs: dict[str, Belief] = {}
         # The most recently used last.
         self._families: dict[str, Family] = {}
@@ -78,7 +81,8 @@ class Knowledge:
         """Refit the families with most news, within a bounded time."""
         if not self._levers.learning:
             return
-        for belief in self.beliefs.values():
+        turns, self._passes = math.ceil(len(self.beliefs) / _MOST_CHECKED) or 1, self._passes + 1
+        for belief in list(self.beliefs.values())[self._passes % turns :: turns]:
             belief.check_losses()
         due = {each.family for each in self.beliefs.values() if each.family.urgency >= 1}
         # The last fit may overrun this, but a pass never makes two large ones.

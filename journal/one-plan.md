@@ -1,0 +1,1 @@
+# One plan for a fleet whose jobs may keep off the link
