@@ -66,6 +66,11 @@ def test_a_job_follows_waves_of_load_that_would_be_averaged_if_it_could_not_mirr
     assert all(at % 20 < 5 and (setting == MIRRORED) == (at % 40 > 20) for at, setting in late)
 
 
+def test_a_job_does_not_try_a_link_whose_round_trips_alone_would_cost_more(tmp_path):
+    _, (job,) = run(tmp_path, [(0, 0.9), (3, 0.0)], round_trip="70 ms")
+    assert stays(job) == [MIRRORED]
+
+
 @pytest.mark.parametrize("policy", ["precision-only", "accumulation-only"])
 def test_the_single_knobs_never_mirror(tmp_path, policy):
     _, (job,) = run(tmp_path, [(0, 0.95)], policy=policy)

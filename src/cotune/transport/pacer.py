@@ -35,10 +35,11 @@ def bulk_quantum(burst_bytes: float) -> int:
 class Usage:
     """What one attempt has sent, and for how long it had bytes on their way."""
 
-    def __init__(self, progress: RoundBytes) -> None:
+    def __init__(self, progress: RoundBytes, round_trip_s: float = 0.0) -> None:
         self.progress = progress
         self.sent_bytes = 0
-        self.round_trip_s = 0.0
+        # Known even if it sends nothing, or the tuner would take a far pod for a near one.
+        self.round_trip_s = round_trip_s
         self.busy = Span()
         self.capped = Span()
 
@@ -94,7 +95,7 @@ class Pacer:
         if self.usage.busy.seconds:
             # An upload cannot sense the queue, so it goes as fast as the last round could.
             self._uploads.rate = max(self.floor, self.usage.sent_bytes / self.usage.busy.seconds)
-        self.usage = Usage(expected.anew())
+        self.usage = Usage(expected.anew(), self.usage.round_trip_s)
 
     @property
     def burst_bytes(self) -> float:

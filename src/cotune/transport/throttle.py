@@ -58,6 +58,7 @@ class Throttle:
         # The same for the count of bytes sent, in which stalled ones must stand only once.
         self._counted = 0
         self._usage = pacer.usage
+        self._usage.round_trip_s = max(self._usage.round_trip_s, self._counts.least_rtt)
         self._waiting_since: float | None = None
 
     def allowance(self, waiting: int) -> int:

@@ -105,7 +105,7 @@ class Steps:
         assert self._setting
         exchange = self._cost.exchange
         if self._setting.kind.keeps_off_spine:
-            self.transfers = ()
+            self.transfers = (Transfer(self._pods[0], 0, 0.0, 0.0, self._round_trip_s),)
             done_at = self._unhindered_at + VERDICT_S + self._closing_s
             self._timer = self._clock.at(done_at, self._done)
         else:
