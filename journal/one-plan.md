@@ -1,1 +1,55 @@
 # One plan for a fleet whose jobs may keep off the link
+
+**Problem.** A mirrored step takes twice the compute and no bytes. So every job now has a way off the link, and the question is which
+few should stay on it. A job of 500 short steps also cannot afford to find out slowly, as one sum can cost ten mirrored steps.
+
+**Choice.** The planner [was already central](prices.md): one job moves, the prices are solved again, and the next moves. It needed no
+second planner, only a cost for each new kind and these rules:
+
+- A job opens mirrored where the link is known to be slow. Its compute is not yet timed, so the further passes are weighed as a delay.
+- A return to the link must save a tenth. Leaving it again needs no margin, as a mirrored step's time is known and a sum's was a guess.
+- Where jobs may leave the link, the forecast averages only spikes of under 5 s.
+- With no monitor, an unused link's forecast doubles every 30 s, or nothing would ever show that it had cleared.
+
+## What each part gives
+
+Simulated, on the mixed fleet of `benchmarks/larkspur.py --mixed` with the seen models, at seeds 1 and 2. Figures are times over compute.
+The rows were measured before the quicker forecast, and differences of under 0.01 are noise.
+
+| planner | time |
+| --- | --- |
+| `joint` | 1.678 |
+| told the load ahead and each setting's cost (`informed`) | 1.630 |
+| prices halved | 1.675 |
+| no margin on a return or a reversal | 1.671 |
+| a forecast that averages spikes of under 6 s; a plain mean over 3 s | 1.665; 1.652 |
+| `mirror-knob` | 1.675 |
+| no priorities | 1.691 |
+| senders do not take turns | 1.679 |
+
+The link is what limits this fleet. Two fifths of its steps mirror, and knowing everything gains 3%. The batch gains nothing here, as these
+models' critical batches are small. On `scenarios/mixed.toml`, whose batches grow cheaply, `mirror-knob` and `selfish` each take 1.05 of `joint`'s time,
+`best-per-job` 1.06, `best-fixed` 1.27, `one-pod` 1.31 and `precision-only` 3.2. `bandit` takes 0.90 there, but it ignores owners' terms, and a
+budget's stand-in recording shows no harm.
+
+## The order of senders
+
+Twelve exact jobs that may not mirror, on the headline's spine, simulated at one seed. The last column is the most by which any job ends later than under equal shares.
+
+| priority | seconds | latest |
+| --- | --- | --- |
+| equal | 360 | |
+| **by Smith's rule, as before** | 228 | 1.00 |
+| that, but senders do not take turns | 221 | 1.03 |
+| by remaining bytes, to the power 1; 2; 4 | 255; 232; 224 | 1.00 |
+| Smith's rule over a range of a million, which real senders [cannot hold](priorities.md) | 205 | 1.00 |
+
+So the existing rule already gives nearly all that an order by remaining bytes does, and stays. On the mixed forty without mirroring it took 508 s for 620, and
+the latest job took 1.12 of its time. Taking turns gains nothing that these runs can see.
+
+## Wrong guesses
+
+- *A job should walk to a far batch through worse ones,* since only that makes the link worth using. It gave 1.670 for 1.669, and was dropped.
+- *The forecast hardly matters.* That held while every move had a cost. Live, under waves of 25 s, jobs summed for 10 to 20 s into a full link, as the waves were averaged.
+- *The simulator would show the tuner's faults.* Three appeared only live. A sum's bytes are counted a step late, and passed for a mismatch. As they then decayed to
+  1e-12, rounding made the price of a byte -1e17, and the largest jobs went back to 32 bits. And a step that sends no frame reported a round trip of 0, so jobs tried sums at 70 ms.

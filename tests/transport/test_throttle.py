@@ -40,3 +40,13 @@ def test_bytes_that_stalled_count_as_sent_once(monkeypatch):
     with ExitStack() as stack:
         address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
         asyncio.run(run(stack.enter_context(socket.create_connection(address))))
+
+
+def test_a_step_that_sends_nothing_still_knows_the_round_trip(monkeypatch):
+    pacer, info = Pacer(1.0, 1.0, 0.005), tcp.info
+    monkeypatch.setattr(tcp, "info", lambda sock: info(sock)._replace(least_rtt=0.07))
+    with ExitStack() as stack:
+        address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
+        Throttle(stack.enter_context(socket.create_connection(address)), pacer, int)
+    pacer.begin(pacer.usage.progress)
+    assert pacer.usage.round_trip_s == 0.07
