@@ -3,7 +3,6 @@
 from itertools import pairwise
 from math import inf
 
-from cotune.core.configuration import Configuration
 from cotune.history.events import (
     GenerationEntered,
     RecipeDeclared,
@@ -70,7 +69,7 @@ def _two_sides(world: World) -> list[str]:
     Only once all of that one are dead may others save what is left (W6), or those that rested go
     on. A lead that is left behind may still commit the step that all had voted for (W11), no more.
     """
-    rested = {it.generation for it in _openings(world) if it.setting.kind.rests}
+    rested = _rested(world)
     worker_groups = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(worker_groups):
         follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
@@ -91,8 +90,11 @@ def _two_sides(world: World) -> list[str]:
     return [f"two sides: generation {each} trained on beside a later one" for each in both]
 
 
-def _openings(world: World) -> list[Configuration]:
-    return [it.configuration for it in world.cluster.entries if it.kind == "generation"]
+def _rested(world: World) -> set[int]:
+    """The generations that some pods rested in."""
+    begun = (it.configuration for it in world.cluster.entries if it.kind == "generation")
+    short = {it.generation for it in world.of(Regrouped) if it.absent}
+    return short & {it.generation for it in begun if it.setting.kind.rests}
 
 
 def _unsaved(world: World) -> list[str]:
@@ -136,7 +138,17 @@ def _evictions(world: World) -> list[str]:
             it.model.applied for it in world.workers if it.error and it.model.applied
         )
         if not any(its == generation and last >= step for its, last in saved)
+        and not _was_trained_on(world, (generation, step))
     ]
+
+
+def _was_trained_on(world: World, held: tuple[int, int]) -> bool:
+    """By the ranks that stayed awake, whose later step is judged instead."""
+    begun = (it for it in world.cluster.entries if it.configuration.generation in _rested(world))
+    launch = {it.generation: it.launch for it in world.of(RecipeDeclared)}
+    stepped = {it.stamp.generation for it in world.of(RoundApplied) if it.stamp.step > held[1]}
+    heirs = {it.configuration.generation for it in begun if it.carried} & stepped
+    return any(launch[it] == launch[held[0]] and it > held[0] for it in heirs)
 
 
 def _undos(world: World) -> list[str]:
