@@ -8,6 +8,9 @@ import pytest
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler
 
+from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec
+from cotune.core.terms import Limits, decide_terms
 from cotune.torch import Job
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.test_growth import BATCH, RANKS, parts, plain
@@ -29,6 +32,17 @@ def work(is_split, breaks_at=None):
         if step.commit().step == breaks_at:
             break
     return weights(model), taken
+
+
+@pytest.mark.parametrize(
+    ("given", "rests"),
+    [({}, False), ({"mirror": True}, True), ({"mirror": True, "has_group": True}, False)],
+)
+def test_only_its_owners_word_lets_a_job_rest(given, rests):
+    own, limits = Setting(32, 1), Limits(mirror_needs="", **given)
+    spec = JobSpec(name="job", offered=(own,), default=own, gradient_bytes=4)
+    assert any(it.kind.rests for it in decide_terms(spec, limits).harmless) == rests
+    assert not any(it.kind.rests for it in decide_terms(spec.without_rest(), limits).offered)
 
 
 @pytest.fixture

@@ -147,8 +147,8 @@ class Limits:
                 return False
         if setting.kind.repeats_compute:
             return self.may_mirror
-        if setting.kind.rests:
-            return self.may_mirror and not self.has_group
+        if setting.kind.rests:  # Nothing shows what a rank's script would have done meanwhile.
+            return bool(self.mirror) and self.may_mirror and not self.has_group
         return not (setting.kind.pods_differ and self.ban_on_streaming)
 
 

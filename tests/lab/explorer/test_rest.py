@@ -8,7 +8,7 @@ from cotune.tuning.policy import Decision
 from rigs.explorer import broken
 from rigs.explorer.cluster import Restless
 from rigs.explorer.network import CONTROLLER
-from rigs.explorer.schedule import explore, judge
+from rigs.explorer.schedule import Faults, explore, judge
 from rigs.explorer.world import World
 from rigs.toy import JOB
 from tests.lab.explorer.test_stories import entered, finish, kill_all
@@ -75,6 +75,14 @@ def test_they_come_and_go_with_the_setting_and_outlast_a_failover_and_a_relaunch
     sizes = {(it.setting, it.rank) for it in world.of(RoundApplied) if it.rank == 3}
     assert sizes == {(SUMMED, 3)}
     assert [len(each.absent) for each in world.of(Regrouped)] == [1, 0, 1, 0, 1, 0]
+
+
+def test_a_signal_to_all_saves_at_once_though_the_pod_is_no_quorum(resting):
+    world = resting([0, 1, 2, 3])
+    world.checkpoint_every = 600
+    world.at(3, Faults(world).pre_empt_all)
+    finish(world)
+    assert world.of(CheckpointAcknowledged)[0].at < 4
 
 
 def test_a_resting_rank_is_replaced_with_no_regrouping(resting):

@@ -1,5 +1,7 @@
 """Notices a job that the spine holds up, and that lacks only its owner's word to send less."""
 
+from math import ceil
+
 from cotune.core.harm import IID_ADVICE
 from cotune.core.jobs import JobSpec, as_typed
 from cotune.core.measurements import Measurement
@@ -7,6 +9,14 @@ from cotune.core.measurements import Measurement
 # The wait is judged over this many steps or more, and this long or longer.
 _STEPS, _SECONDS = 3, 5.0
 _WORTH_SAYING = 0.25
+
+
+def _lacks_word_to_rest(spec: JobSpec) -> bool:
+    if spec.never_rests or spec.first_pod is None or any(it.kind.rests for it in spec.offered):
+        return False
+    sizes = spec.pod_sizes[spec.first_pod], min(spec.pod_sizes.values())
+    alone, mirrored = (ceil(spec.workers / size) for size in sizes)
+    return alone < mirrored and not spec.default.landing
 
 
 class SpineWait:
@@ -18,6 +28,9 @@ class SpineWait:
         """Call for each step. Gives a line for the log, once."""
         if self._has_said or not step.parts:
             return None
+        if step.setting.kind.repeats_compute and _lacks_word_to_rest(spec):
+            self._has_said = True
+            return "the job mirrors at its smallest pod's pace. With mirror=True, that pod may rest"
         self._steps += 1
         self._step_s += step.step_s
         self._spine_s += step.parts.spine_s

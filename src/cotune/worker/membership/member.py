@@ -513,7 +513,8 @@ class Member:
         if self._notice.waits:
             live = self._holdings.live
             unsaved = live and live.position[1] not in (0, self._saved_step)
-            unsaved = unsaved or self._holdings.was_left_out
+            # One that rests must still answer, or the others' save would wait for it.
+            unsaved = unsaved or self._holdings.was_left_out or bool(self._rest)
             busy = self._generation and self._generation.training
             if self._placement.keeps_checkpoints and self._start and (unsaved or busy):
                 if self._is_let_go:  # Released already, and signalled again.
