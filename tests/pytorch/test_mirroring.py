@@ -52,8 +52,10 @@ class Counting(nn.Module):
         self.register_buffer("mean", torch.zeros(8))
 
     def forward(self, inputs):
+        if not hasattr(self, "ramp"):
+            self.register_buffer("ramp", torch.arange(8) / 8, persistent=False)
         self.mean = self.mean.lerp(inputs.mean(0), 0.1)
-        return self.net(inputs - self.mean)
+        return self.net(inputs - self.mean + self.ramp)
 
 
 def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0, **options):
@@ -62,7 +64,7 @@ def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0,
     given = {"epochs": 2, "accumulation": 2, "pin": pin, "seed": seed} | options
     job, seen = (
         Job(model, optimizer, loader(), **given),
-        {"own": [], "last": [], "replicas": 0, "steps": []},
+        {"own": [], "last": [], "views": [], "replicas": 0, "steps": []},
     )
     for step in job.steps():
         for inputs, labels in step:
@@ -74,6 +76,7 @@ def train(pin, model=Counting, loader=lambda: points(106, shuffle=True), seed=0,
             model.passes = getattr(model, "passes", 0) + 1
         if (result := step.commit()).outcome != "aborted":
             seen["steps"].append((result.loss, result.samples_seen, job.progress.noise_scale or 0))
+            seen["views"].append(float(getattr(model, "mean", torch.zeros(())).sum()))
     if export:
         job.export(export)
     buffers = [it.flatten().float() for it in model.buffers()]
@@ -108,7 +111,7 @@ def test_each_place_counts_once(tmp_path, workers, pod_size, loader):
     assert 0 < others[1][0]["replicas"] < others[0][0]["replicas"]
     for ranks in others:
         for ours, theirs in zip(ranks, summed, strict=True):
-            for name in "own", "last", "passes", "draws":
+            for name in "own", "last", "views", "passes", "draws":
                 assert ours[name] == theirs[name]
             np.testing.assert_allclose(ours["weights"], theirs["weights"], atol=1e-5)
             np.testing.assert_allclose(ours["steps"], theirs["steps"], rtol=1e-3)
@@ -185,11 +188,22 @@ class Taught(nn.Module):
         return self.net(inputs * self.teacher)
 
 
-def test_passes_that_write_to_the_weights_are_done_again_and_summed(tmp_path):
-    runs = (partial(train, pin, Taught, partial(points, 96)) for pin in (SUMS, MIRRORS))
+class Large(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.net = classifier()
+        self.register_buffer("scales", torch.ones(300_000))
+
+    def forward(self, inputs):
+        return self.net(inputs * self.scales.mul_(0.9)[:8])
+
+
+@pytest.mark.parametrize(("model", "words"), [(Taught, "the weights"), (Large, "too large")])
+def test_passes_that_write_what_cannot_be_shared_are_done_again_and_summed(tmp_path, model, words):
+    runs = (partial(train, pin, model, partial(points, 96)) for pin in (SUMS, MIRRORS))
     summed, mirrored = launch(tmp_path, *runs)
     for ours, theirs in zip(mirrored, summed, strict=True):
-        assert ours["replicas"] and "write to the weights" in ours["refusal"]
+        assert ours["replicas"] and words in ours["refusal"]
         assert (ours["weights"] == theirs["weights"]).all()
 
 
