@@ -17,6 +17,7 @@ from cotune.core.errors import InputError
 from cotune.core.overrides import Overrides
 from cotune.core.terms import Limits, under
 from cotune.torch import Job, Resumable, Session
+from cotune.torch.generators import Generators
 from cotune.worker.core.quotas import Quotas
 from rigs.ports import free_port
 from rigs.table.probe import switch_at_random
@@ -178,6 +179,14 @@ def test_a_resume_draws_the_numbers_of_an_unbroken_run(tmp_path, processes):
     assert resumed["replicas"] == 14 and (resumed["weights"] == unbroken["weights"]).all()
 
 
+def test_generators_that_are_in_step_stay_so():
+    image, label, other = (np.random.RandomState(seed) for seed in (7, 7, 8))
+    seeding = Generators({"image": image, "label": label, "other": other}).seeding(1)
+    assert image.rand() == label.rand() != other.rand()
+    seeding.end()
+    assert image.rand() == np.random.RandomState(7).rand()
+
+
 class Taught(nn.Module):
     def __init__(self):
         super().__init__()
@@ -198,9 +207,36 @@ class Large(nn.Module):
         return self.net(inputs * self.scales.mul_(0.9)[:8])
 
 
-@pytest.mark.parametrize(("model", "words"), [(Taught, "the weights"), (Large, "too large")])
+class Lazy(Taught):
+    is_ready = False
+
+    def forward(self, inputs):
+        if not self.is_ready:
+            self.net[3].weight.data.mul_(0.1)
+            self.register_buffer("ramp", torch.arange(8) / 8, persistent=False)
+            self.is_ready = True
+        return self.net(inputs + self.ramp)
+
+
+class Remembering(Taught):
+    hidden = 0.0
+
+    def forward(self, inputs):
+        inputs, self.hidden = inputs + self.hidden, inputs.mean(0)
+        return self.net(inputs)
+
+
+def unasked(*given):
+    Limits.mirrors_unasked = True  # A pin counts as the word.
+    return train(*given)
+
+
+@pytest.mark.parametrize(
+    ("model", "words"),
+    [(Taught, "the weights"), (Lazy, "the weights"), (Large, "too large"), (Remembering, "hidden")],
+)
 def test_passes_that_write_what_cannot_be_shared_are_done_again_and_summed(tmp_path, model, words):
-    runs = (partial(train, pin, model, partial(points, 96)) for pin in (SUMS, MIRRORS))
+    runs = (partial(unasked, pin, model, partial(points, 96)) for pin in (SUMS, MIRRORS))
     summed, mirrored = launch(tmp_path, *runs)
     for ours, theirs in zip(mirrored, summed, strict=True):
         assert ours["replicas"] and words in ours["refusal"]
@@ -222,7 +258,7 @@ def by_hand(reads_steps):
 
 def test_a_rate_that_follows_a_count_of_the_scripts_own_ends_mirroring(tmp_path):
     (own, _), (jobs, _) = launch(tmp_path, partial(by_hand, False), partial(by_hand, True))
-    assert "count of the script's own" in own and not jobs
+    assert "count of its own" in own and not jobs
 
 
 def wide():

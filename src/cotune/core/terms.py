@@ -100,9 +100,12 @@ class Limits:
         return "tolerance=0" if self.tolerance == 0 and not self.extra_training else None
 
     @property
+    def mirrors_unasked(self) -> bool:
+        return self.mirror is None and self.mirror_needs == ""
+
+    @property
     def may_mirror(self) -> bool:
-        is_allowed = not self.mirror_needs if self.mirror is None else self.mirror
-        return is_allowed and self.mirror_needs is not None
+        return self.mirrors_unasked or bool(self.mirror and self.mirror_needs is not None)
 
     @property
     def opens_coder(self) -> bool:

@@ -25,6 +25,7 @@ States: TypeAlias = dict[str, bytes]
 
 Generator: TypeAlias = torch.Generator | random.Random | np.random.RandomState | np.random.Generator
 
+_GLOBALS = 3
 # Enough for a transform in a list, in a dataset, in a few wrappers.
 DEEPEST = 8
 # Longer collections are data.
@@ -66,7 +67,7 @@ class Generators:
         return Seeding([it for name, it in self._all.items() if not name.startswith(without)], seed)
 
     def capture(self) -> States:
-        return {name: _READERS.get(id(it), state_of)(it) for name, it in self._all.items()}
+        return {name: _read(it) for name, it in self._all.items()}
 
     def restore(self, states: States) -> None:
         if not states.keys() <= self._all.keys():
@@ -104,12 +105,16 @@ class Generators:
 
 
 class Seeding:
-    """Gives each generator a seed of its own, until the `end`. It is quicker than `seeded`."""
+    """Seeds them until the `end`, more quickly than `seeded`. Only equal ones get equal seeds.
+
+    A script may keep two in step, as for an image's transforms and its label's.
+    """
 
     def __init__(self, generators: Sequence[Any], seed: int) -> None:
         self._before = [*map(_undoing, generators)]
-        for number, generator in enumerate(generators):
-            _seed(generator, (seed + number) % 2**32)
+        states: list[object] = [*(map(_read, generators) if generators[_GLOBALS:] else generators)]
+        for state, generator in zip(states, generators, strict=True):
+            _seed(generator, (seed + states.index(state)) % 2**32)
 
     def end(self) -> None:
         for undo in self._before:
@@ -123,7 +128,7 @@ def _undoing(generator: Any) -> Callable[[], object]:
         return partial(setattr, generator.bit_generator, "state", generator.bit_generator.state)
     if hasattr(generator, "getstate"):
         return partial(generator.setstate, generator.getstate())
-    return partial(generator.set_state, _decoded(_READERS.get(id(generator), state_of)(generator)))
+    return partial(generator.set_state, _decoded(_read(generator)))
 
 
 # NumPy takes 50 µs to give a state, and the script's seldom changes between two passes.
@@ -160,6 +165,10 @@ def held_by(part: object) -> list[tuple[object, object]]:
     if isinstance(part, type | ModuleType):
         return []
     return list(getattr(part, "__dict__", {}).items())
+
+
+def _read(generator: Any) -> bytes:
+    return _READERS.get(id(generator), state_of)(generator)
 
 
 def state_of(generator: Any) -> bytes:

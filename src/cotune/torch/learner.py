@@ -55,6 +55,7 @@ from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
+_OWN_COUNT = "its rate follows a count of its own; pass mirror=True if that is not of passes"
 _WRITES = "its passes write to the weights"
 _ENDED_ALONE = "some ranks ended the training, or exited, while others went on"
 
@@ -314,6 +315,7 @@ class Learner(Generic[Batch]):
             self.batches.keep_pace(self.state.progress.position, self.micro_batches)
         more = self.batches.more
         changes = self.mirror.offer_buffers() if self.workers > 1 else {}
+        self.mirror.look_for_memory()
         if self.mirror.weights is not None:
             self.voted_digest = self.voted_digest or self.state.digest()
             if self.voted_digest != self.mirror.weights:
@@ -382,7 +384,7 @@ class Learner(Generic[Batch]):
     def heed(self, spec: JobSpec) -> None:
         """Keeps the checks that the job's terms call for. All workers change them at one step."""
         limits, is_spread = Limits.of(spec), self.workers > 1
-        self.could_code = limits.opens_coder
+        self.could_code, self.mirror.is_unasked = limits.opens_coder, limits.mirrors_unasked
         if spec.mode == "full":  # One worker can stray only by its batch.
             heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
             self.updater.premises.heeded = heeded
@@ -440,6 +442,8 @@ class Learner(Generic[Batch]):
         """If other numbers of passes than the owner's may have left the wrong weights."""
         ranks, quota = self.assignment.participants, self.assignment.quota
         if self.mirror.is_on and Tally.unpack(commit.tally, setting).objections:
+            if not (self.is_hosted and self.updater.script_steps):  # That keeps its passes.
+                self.mirror.take_back()
             return self._abort(self.skipped_step(setting, ()))
         if is_matched:
             self.pass_writes.tries = 0
@@ -524,6 +528,8 @@ class Learner(Generic[Batch]):
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
             self._watch_target(result)
+            if self.mirror.is_unasked and self.updater.schedule.has_own_count:
+                self.mirror.refusal = _OWN_COUNT
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(offer.next_opening)

@@ -9,12 +9,16 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import chain
 from math import sqrt
+from numbers import Number
 from operator import is_
 from typing import Any
 
 import numpy as np
+from torch import Tensor
+from torch.utils._pytree import tree_leaves
 
 from cotune.core.gradients import Floats
+from cotune.torch.contents import digest
 from cotune.torch.generators import Seeding
 from cotune.torch.source import Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value
@@ -35,6 +39,7 @@ class Part:
 
 @dataclass
 class _Place:
+    passes: int = 0
     count: float = 0.0
     sample: Any = 0.0
     # What its passes have written to the modules' tables. While it is shown, what they overwrote.
@@ -65,6 +70,8 @@ class Mirror:
         self.objects = False
         # The hash of the weights as the passes began, if a write to them is an objection.
         self.weights: int | None = None
+        # It mirrors with no word from its owner, so it stops at any sign that it should not.
+        self.is_unasked = False
         # Besides the model's modules, these have attributes that a pass may write to.
         self.holders: list[object] = []
         self._seeding: Seeding | None = None
@@ -107,6 +114,7 @@ class Mirror:
         place, seed = self._turn(number)
         self._passed.add(place)
         self._show(place)
+        self._places[place].passes += 1
         self._tables = [*self._buffers.tables(), *map(vars, self.holders)]
         self._seen = [*map(dict.copy, self._tables)]
         self._seeding = self._data.seeding(seed, "pass")
@@ -155,6 +163,27 @@ class Mirror:
             self.refuse("its passes change buffers that are too large to share")
         return own if offered is None else offered
 
+    def look_for_memory(self) -> None:
+        """A replica begins a step with this rank's attributes, which must then be its own too."""
+        if not (self.is_on and self.is_unasked):
+            return
+        own = self._places[self._rank]
+        for other in (it for it in self._places.values() if it is not own):
+            for key in own.attributes.keys() & other.attributes.keys():
+                (table, theirs), name = other.attributes[key], key[1]
+                is_plain = other.passes == own.passes and "_buffers" in table
+                if is_plain and _may_be_kept(table.get(name)) != _may_be_kept(theirs):
+                    why = "pass mirror=True if no later step reads it"
+                    return self.refuse(
+                        f"each rank's passes set the attribute {name!r} otherwise; {why}"
+                    )
+
+    def take_back(self) -> None:
+        """What this rank's passes have assigned, as they will come again."""
+        own = self._places[self._rank]
+        own.swap_attributes()
+        own.attributes.clear()
+
     def refuse(self, why: str) -> None:
         self.refusal, self.objects = why, True
 
@@ -168,6 +197,14 @@ class Mirror:
             share = _norm(place.sample) / whole if whole else sqrt(place.count / count)
             parts.append(Part(place.count, norm * share, place.sample * unscale, rank in self._own))
         return parts
+
+
+def _may_be_kept(value: object) -> list[object]:
+    """Its numbers, but for those in a graph, which the backward pass has freed."""
+    leaves = tree_leaves(value)
+    tensors = (it for it in leaves if isinstance(it, Tensor) and not it.requires_grad)
+    numbers = (it for it in leaves if isinstance(it, Number | np.ndarray))
+    return [*map(digest, chain(tensors, numbers))]
 
 
 def _norm(values: Floats) -> float:

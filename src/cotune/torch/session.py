@@ -65,9 +65,6 @@ from cotune.torch.update.updater import Goal, StepResult
 
 # What a script registers that cannot hold a count of its passes.
 _NO_COUNT = LRScheduler | AveragedModel | GradScaler | Generator
-_OWN_COUNT = (
-    "its rate follows a count of the script's own; pass mirror=True if that is not of passes"
-)
 
 _log = logging.getLogger(__name__)
 
@@ -477,6 +474,7 @@ class Session(Generic[Batch]):
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
         self._limits, self._spec = limits, decide_terms(spec, limits)
+        self._learner.mirror.is_unasked = limits.mirrors_unasked
 
     def _with_mirroring(self) -> Limits:
         """No hash shows what else a pass does, so a script that might count passes must ask."""
@@ -501,8 +499,6 @@ class Session(Generic[Batch]):
 
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner
-        if self._limits.mirror is None and not self._limits.mirror_needs:
-            learner.mirror.refusal = learner.mirror.refusal or _OWN_COUNT * self.rates.has_own_count
         learner.gauges.setting = result.setting
         learner.pass_writes.begin({}, 0)
         if result.outcome == "aborted" and not self.is_hosted:
