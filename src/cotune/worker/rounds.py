@@ -517,7 +517,7 @@ class Rounds:
         self.troubled = False
         lag = (self.mirror.window + 1) * (self.mirrors and self.mirror.leads)
         self.parcels.move_to(commit.stamp.step + 1, lag)
-        self._twin.forget(before=commit.stamp.step + 1 - lag)
+        self._twin.forget(before=max(commit.stamp.step + 1 - lag, self.mirror.followed))
         if self._broken and self.parcels.in_use:
             self.worry()
         self._announce(commit)

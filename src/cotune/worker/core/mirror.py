@@ -52,7 +52,7 @@ class Mirror:
 
     @property
     def followed(self) -> int:
-        """On the lead: the last step for which all pods have voted."""
+        """The last step for which all pods have voted. Only the lead knows of any."""
         votes = map(self._followed.get, self._heads)
         return min((vote.step if vote else -1 for vote in votes), default=self.step)
 

@@ -128,5 +128,6 @@ class Steering:
         self.step_s = step_s
         if not setting.kind.sums_in_pod:
             self._packing.observe(measurement.transfers, self._smallest_pod * self.spec.cores)
-        self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
+        places = len(self._active_pods) / self._smallest_pod if setting.kind.repeats_compute else 1
+        self._quotas.observe(now, vote.paces, step_s / (places * setting.accumulation) / 10)
         return measurement
