@@ -75,7 +75,7 @@ It replaces a fixed exact start. It also holds back `lstm-lm` and `ratings` for 
 
 ## Results
 
-The recipes that it was fitted on, at 10 seeds for the first four and 3 for the rest:
+The constants were then frozen. These are the recipes that they were fitted on, at 10 seeds for the first four and 3 for the rest:
 
 | | two pods | four pods | % streamed | bits bought on two |
 | --- | --- | --- | --- | --- |
@@ -86,6 +86,42 @@ The recipes that it was fitted on, at 10 seeds for the first four and 3 for the 
 | `high-rate` | 0.7 | 1.3 | 91 | 0.56 |
 | narrow `student` | 0.3 | 0.5 | 88 | 1.04 |
 | the other nine small ones, at worst | 0.7 | 1.0 | 61 to 96 | 0.44 |
+
+The 28 small judges then ran at four seeds, and the six unseen models at two. The unseen ended at 0.6 or less and streamed 84 to 96% of their steps. Of the 28, 25 ended at 1.0 or less.
+distilgpt2 was tuned whole and live for 160 steps, on two pods of one worker under a cap of 200 Mb/s. It streamed 89% of them and ended 0.25 above DDP, in one run.
+
+## What the judges and a tester broke
+
+[A tester](breaking-the-drift.md) wrote more recipes. Each row shaped its own fix, and so is no longer a judge of it.
+
+| on four pods | harm | cause | fix | then |
+| --- | --- | --- | --- | --- |
+| `dropped-values`, 16 seeds | 5.7 | nine early steps streamed before its mask was doubted | a moving mask is seen in exact steps too | sums |
+| `wide-head`, 16 seeds | 2.7 | a short momentum takes longer steps for the same travel | half the travel's budget | 0.1 ± 0.8 |
+| `rmsprop-tail` | 2.1 | two short memories. Its momentum buffer was a wrong guess | a budget sums | sums |
+| `SURROGATE` | 2.9 | a small batch has heavy tails, which a pod books too high | outliers from three times the usual size | 1.5 and 2.4 at other seeds |
+| `SMALL_SURROGATE`, `SMALL_ADAPTERS` | 6.5, 6.4 | the same, under a second beta of 0.95 | a small count sums under such a beta | sums |
+| `CATALOGUE` | 3.2 | idle rows diluted its travel | tensors count by the values that move | 1.9 ± 0.8, and 2.3 ± 0.9 on two pods |
+
+- **The small batches' harm is the optimizer's.** At 8 bits on time `SMALL_SURROGATE` still ended at 5.7. Batches of 32, 128, 256 and 1,024 gave 7.2, 2.8, 0.5 and -1.6. Thresholds of 6, 4, 3 and 2.5 gave 11, 7.2, 1.8 and -0.8, but 3 costs `long-tail` 0.8 more.
+- **A limit on the loss's steepness failed.** It ended streaming at step 150, and the harm was still 5.5.
+- **A constant in the loss** widens the drift's budget, and is not fixed.
+
+All then ran again at seeds 1100 to 1102, before the last fix. Of 43 small recipes, 42 ended at 1.6 or less in the mean, on two and four pods. Ten of them hardly streamed.
+The other is `wide-head-adam`, which at 12 seeds has 0.1 ± 0.3 and 1.4 ± 1.0. The worst single run was its 6.2, and models of tables vary by nearly that from the order of their sums alone.
+With `min_bits=0.0625`, ten recipes ended at 1.9 or less at two seeds, but for `lm-hot` on four pods at 2.8. That was before these fixes.
+
+## Pins
+
+A pin heeds no reading. Its opening went on time at first with no more room for outliers, which left `sparse-ratings` 6.8 high, so those now share the larger part of a step's bits.
+The opening also lasts 128 steps, as long as tables are remade. On two pods at three seeds, that took `headed-ratings` from 22 to 3.7, `penalised-ratings` from 13 to 3.3, and `short-memory-tables` from 9 to -1.4.
+The corpus's `student` is 0.5 high at step 100 at its test's seed, for a limit of 1. Other seeds gave 0.6 to 1.5, so that test has little margin.
+
+## A step's time
+
+On a busy machine, a live step at 0.35 bits added 9.7 ms of processor time to `ssm-audio` and 14.8 to `flow-policy`, in one run each. **The limit of 7 is missed.**
+Reading the drift took 3 ms for 1.9M values, so a job that buys no bits reads at every fifth step. Factors add 8 ms to `flow-policy` on a short link. The rest of the profile is flat: no part but the optimizer's pass is over 1 ms on `ssm-audio`.
+Packing outliers with Zstandard saved 0.9 ms on `next-item` and lost 0.2 on `vae-strokes`, with 4% more bytes, and was dropped.
 
 ## Other findings
 
