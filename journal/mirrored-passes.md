@@ -36,21 +36,19 @@ The first design had each place tallied by its owner, and the tallies summed ove
 
 ## Who needs the keyword
 
-The contract has always let a step give a worker any number of micro-batches. But that was rare, so a script that counts them seems to work.
+Every script does. The contract has always let a step give a worker any number of micro-batches. But that was rare, so a script that counts them seems to work.
 
 | default | why not |
 | --- | --- |
 | any `Job` with a schedule and an end | A registered count of tokens may drive a temperature or a loss's weight, and not only the rate. |
 | watch whether registered objects change inside a pass | A script adds up in a local variable, and registers it after the step. |
-| only a script that has registered nothing that could count | Chosen. By the contract, training then depends on no count of its own. |
-
-The price is that a script with a best-so-far tracker in `shared` needs the keyword. The reference workloads had registered a count for their warm-up, and now read the job's.
-
-A rate that is set by hand, or by a stateful `lr`, ends default mirroring if the script never reads `own_steps`. That is seen only after an update, so a job that opens mirrored has by then
-run two steps' replicas through an unregistered counter.
+| only a script that has registered nothing that could count | Built, in "Make the passes of a mirrored step, under every interface". A tester broke it with a local counter, with `enumerate(step)`, and with a collate function that counts. The job can see none of those. |
+| end it once a rate moves and `own_steps` has not been read | Built too. It fired three steps late, with the weights 1.5e-2 from DDP's. |
 
 ## Wrong guesses
 
 - `step.is_last` first meant the worker's last pass. A penalty that is added there was then added once for each lane, and not once for each rank.
 - Accelerate sends an aborted step's gradient again, and has kept only its own. It first refused a mirrored step with an empty one. A following pod cannot abort a step, so it would have applied one that its script never saw.
+- Each generator first got a seed of its own. Two that a dataset keeps in step, for an image and its label, then gave garbage labels, and the hashes agreed.
+- A step that was done again had its weights taken back, but not the flag with which a module notes its lazy initialisation.
 - Hugging Face's counts of labels assumed that no rank is a step ahead.

@@ -1,4 +1,4 @@
-"""A job with no option, or one that may not mirror, under the real tuner, on a slow link."""
+"""A job with no option, `min_bits` or `mirror`, under the real tuner, on a slow link."""
 
 import os
 import re
@@ -21,15 +21,13 @@ from cotune.worker.core import bit_rate
 from cotune.worker.core.packing import PackingChoice
 from tests.pytorch.launching import Launcher
 
-SENDS = {"mirror": False}
-
 
 def train(options):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(64, 512), nn.Tanh(), nn.Linear(512, 64))
     optimizer = torch.optim.AdamW(model.parameters())
     loader = DataLoader(torch.randn(4000, 64), 32, shuffle=True)
-    job, results = Job(model, optimizer, loader, target_loss=1e-6, **SENDS | options), []
+    job, results = Job(model, optimizer, loader, target_loss=1e-6, **options), []
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
@@ -42,7 +40,7 @@ def centre_gradients(options):
     model = nn.Linear(256, 256)
     optimizer = torch.optim.AdamW(model.parameters())
     loader = Resumable(DataLoader(3 + torch.randn(4000, 256), 32, shuffle=True))
-    session, sent = Session(model, optimizer, loader, max_steps=4, **SENDS | options), []
+    session, sent = Session(model, optimizer, loader, max_steps=4, **options), []
     for step in session.steps():
         for batch in step:
             (loss := (model(batch) - batch).square().mean()).backward()
@@ -102,18 +100,16 @@ def train_unpacked(options):
     return train(options)
 
 
-def test_a_job_with_no_option_mirrors(slow_link, tmp_path):
+def test_a_job_mirrors_on_its_owners_word(slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, _), _ = launcher.run(train, {"max_steps": 30, "mirror": None})
+    (results, _), _ = launcher.run(train, {"max_steps": 30, "mirror": True})
     assert {each.setting for each in results[10:]} == {Setting(32, 1, landing="mirror")}
     assert results[-1].loss < results[0].loss / 2
 
 
-def test_a_job_that_may_not_mirror_sums_floats_in_far_fewer_bytes_to_the_same_bits(
-    slow_link, tmp_path
-):
+def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
@@ -144,7 +140,7 @@ def bits_of_each_step(kind):
 
     Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
     optimizer = getattr(torch.optim, kind)(model.parameters(), 1)
-    job = Job(model, optimizer, loader, max_steps=12, min_bits=0.35, **SENDS)
+    job = Job(model, optimizer, loader, max_steps=12, min_bits=0.35)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
@@ -175,7 +171,7 @@ def floors_in_bits():
     torch.manual_seed(0)
     model, loader = nn.Linear(256, 256), DataLoader(torch.randn(400, 256), 8, shuffle=True)
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    job = Job(model, optimizer, loader, held_out_target=0.0, **SENDS)
+    job = Job(model, optimizer, loader, held_out_target=0.0)
     for step in job.steps():
         for batch in step:
             step.backward(model(batch).square().sum(), count=batch.numel())

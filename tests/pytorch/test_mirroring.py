@@ -9,14 +9,13 @@ import pytest
 import torch
 from torch import nn
 from torch.nn.functional import cross_entropy
-from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader, Dataset, DistributedSampler
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.overrides import Overrides
 from cotune.core.terms import Limits, under
-from cotune.torch import Job, Resumable, Session
+from cotune.torch import Job, Session
 from cotune.torch.generators import Generators
 from cotune.worker.core.quotas import Quotas
 from rigs.ports import free_port
@@ -226,39 +225,16 @@ class Remembering(Taught):
         return self.net(inputs)
 
 
-def unasked(*given):
-    Limits.mirrors_unasked = True  # A pin counts as the word.
-    return train(*given)
-
-
 @pytest.mark.parametrize(
     ("model", "words"),
     [(Taught, "the weights"), (Lazy, "the weights"), (Large, "too large"), (Remembering, "hidden")],
 )
 def test_passes_that_write_what_cannot_be_shared_are_done_again_and_summed(tmp_path, model, words):
-    runs = (partial(unasked, pin, model, partial(points, 96)) for pin in (SUMS, MIRRORS))
+    runs = (partial(train, pin, model, partial(points, 96)) for pin in (SUMS, MIRRORS))
     summed, mirrored = launch(tmp_path, *runs)
     for ours, theirs in zip(mirrored, summed, strict=True):
         assert ours["replicas"] and words in ours["refusal"]
         assert (ours["weights"] == theirs["weights"]).all()
-
-
-def by_hand(reads_steps):
-    model = classifier()
-    optimizer, rows = torch.optim.SGD(model.parameters(), 0.1), 0
-    job = Job(model, optimizer, points(), max_steps=3, min_bits=32)
-    for step in job.steps():
-        optimizer.param_groups[0]["lr"] = 0.01 * (1 + (job.own_steps if reads_steps else rows))
-        for inputs, labels in step:
-            step.backward(cross_entropy(model(inputs), labels), count=1)
-            rows += len(labels)
-        step.commit()
-    return job._learner.mirror.refusal
-
-
-def test_a_rate_that_follows_a_count_of_the_scripts_own_ends_mirroring(tmp_path):
-    (own, _), (jobs, _) = launch(tmp_path, partial(by_hand, False), partial(by_hand, True))
-    assert "count of its own" in own and not jobs
 
 
 def wide():
@@ -307,14 +283,13 @@ def test_a_script_that_draws_its_own_batches_gets_each_place_in_both_pods(tmp_pa
     assert len({it for _, it in lead}) == 24
 
 
-def terms(kind=Job, data=points, model=classifier, **options):
-    """The script's limits, as it would tell them on two workers."""
-    optimizer = torch.optim.SGD((model := model()).parameters(), 0.1)
-    made = {name: it(optimizer) for name, it in options.items() if name in ("scheduler", "shared")}
+def terms(kind=Job, data=points, **options):
+    """Its spec on two workers."""
+    optimizer = torch.optim.SGD((model := classifier()).parameters(), 0.1)
     with pytest.MonkeyPatch.context() as patch:
         for name, value in {"RANK": "0", "WORLD_SIZE": "2", "COTUNE_DISABLE": "1"}.items():
             patch.setenv(name, value)
-        job = kind(model, optimizer, data(), **{"epochs": 1} | options | made)
+        job = kind(model, optimizer, data(), max_steps=9, **options)
     job._decide_terms()
     return job._spec
 
@@ -327,48 +302,20 @@ class Stateful(Kept, Dataset):
         return row
 
 
-class Noting(nn.Identity):
-    def get_extra_state(self):
-        return {}
-
-    def set_extra_state(self, state):
-        pass
-
-
-def falling(optimizer):
-    return LambdaLR(optimizer, lambda step: 0.9**step)
-
-
-RESUMABLE = {"kind": Session, "data": lambda: Resumable(points())}
-
-
-@pytest.mark.parametrize(
-    ("options", "needs"),
-    [
-        ({}, ""),
-        ({"scheduler": falling}, ""),
-        ({"epochs": None, "held_out_target": 1.0}, ""),
-        (RESUMABLE | {"shared": lambda it: {"rate": falling(it)}}, ""),
-        ({"epochs": None}, "where it ends"),
-        ({"shared": lambda _: {"tokens": Kept(count=0)}}, "'tokens'"),
-        ({"state": {"memory": Kept(count=0)}}, "'memory'"),
-        ({"model": lambda: classifier().append(Noting())}, "extra state"),
-        ({"scheduler": falling, "stateful_schedule": True}, "stateful"),
-        ({"kind": Session, "data": lambda: None, "epochs": None, "max_steps": 9}, "own batches"),
-    ],
-)
-def test_a_script_that_might_count_its_passes_needs_the_word(options, needs):
+@pytest.mark.parametrize("options", [{}, {"kind": Session, "data": lambda: None}])
+def test_a_script_mirrors_only_on_its_owners_word(options):
     spec, mirrored = terms(**options), Setting(32, 1, landing="mirror")
-    assert (mirrored in spec.harmless) == spec.allows(mirrored) == (not needs)
-    assert needs in spec.mirror_needs and bool(needs) == bool(spec.mirror_needs)
-    assert mirrored in terms(**options, mirror=True).harmless
+    assert not any(it.kind.keeps_off_spine for it in spec.offered)
+    asked = terms(**options, mirror=True)
+    assert mirrored in asked.harmless
     assert mirrored in under(spec, Overrides.parse(["mirror=True"])).harmless
-    assert not under(spec, Overrides.parse(["mirror=False"])).may_mirror
+    assert not under(asked, Overrides.parse(["mirror=False"])).may_mirror
     forbidden = terms(**options, mirror=False)
-    assert not (forbidden.mirror_needs or under(forbidden, Overrides(mirror=True)).may_mirror)
-    placed = spec.placed({0: 1, 1: 1})
-    assert ("mirror=True" in placed.hint_to_mirror(compute_s=1, spine_s=5)) == bool(needs)
-    assert not placed.hint_to_mirror(compute_s=1, spine_s=1)
+    assert not under(forbidden, Overrides(mirror=True)).may_mirror
+    placed = [it.placed({0: 1, 1: 1}) for it in (spec, asked, forbidden)]
+    hints = [it.hint_to_mirror(compute_s=1, spine_s=5) for it in placed]
+    assert ["mirror=True" in it for it in hints] == [True, False, False]
+    assert not placed[0].hint_to_mirror(compute_s=1, spine_s=1)
 
 
 @pytest.mark.parametrize(
@@ -376,7 +323,7 @@ def test_a_script_that_might_count_its_passes_needs_the_word(options, needs):
     [
         ({"sharded": True}, "its own part"),
         ({"data": lambda: DataLoader(Stateful(seen=0), 2)}, "has a state"),
-        ({"kind": Session, "data": Kept, "epochs": None, "max_steps": 9}, "reader"),
+        ({"kind": Session, "data": Kept}, "reader"),
     ],
 )
 def test_data_that_no_other_rank_can_read_is_refused(options, words):

@@ -26,7 +26,7 @@ def precondition():
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     loader = Resumable(DataLoader(torch.randn(4000, 96), 32, shuffle=True))
     bits = []
-    for step in (session := Session(model, optimizer, loader, max_steps=60, mirror=False)).steps():
+    for step in (session := Session(model, optimizer, loader, max_steps=60)).steps():
         for batch in step:
             (loss := (model(batch) - batch).square().mean()).backward()
             step.record(loss)
@@ -45,7 +45,7 @@ def let_the_rate_fall():
     model = nn.Linear(96, 96)
     optimizer = torch.optim.AdamW(model.parameters())
     loader = DataLoader(torch.randn(4000, 96), 32, shuffle=True)
-    job, streams = Job(model, optimizer, loader, target_loss=0.0, mirror=False), []
+    job, streams = Job(model, optimizer, loader, target_loss=0.0), []
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
@@ -182,7 +182,7 @@ def test_the_lead_hears_of_an_edit_that_only_another_rank_can_see(setting):
 def end_on_a_lossy_nan():
     model, last_bits = nn.Linear(256, 256), []
     given = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(40, 256))
-    for step in (job := Job(model, *given, max_steps=3, mirror=False)).steps():
+    for step in (job := Job(model, *given, max_steps=3)).steps():
         is_spoiled = job.progress.own_steps > 0 and step.setting.bits < 32
         for batch in step:
             step.backward(model(batch).sum() * (torch.nan if is_spoiled else 1), count=1)
@@ -200,7 +200,7 @@ def test_a_lossy_settings_nan_at_the_jobs_end_sends_it_back_to_another(run):
 def let_an_exact_rate_fall():
     model = nn.Linear(1, 1)
     given = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(40, 1))
-    job = Job(model, *given, target_loss=-99.0, lr=lambda n: 0.5**n, mirror=False)
+    job = Job(model, *given, target_loss=-99.0, lr=lambda n: 0.5**n)
     for step in job.steps():
         for batch in step:
             step.backward(model(batch).sum(), count=1)

@@ -39,7 +39,7 @@ def work(is_split, breaks_at=None):
     [({}, False), ({"mirror": True}, True), ({"mirror": True, "has_group": True}, False)],
 )
 def test_only_its_owners_word_lets_a_job_rest(given, rests):
-    own, limits = Setting(32, 1), Limits(mirror_needs="", **given)
+    own, limits = Setting(32, 1), Limits(can_mirror=True, **given)
     spec = JobSpec(name="job", offered=(own,), default=own, gradient_bytes=4)
     assert any(it.kind.rests for it in decide_terms(spec, limits).harmless) == rests
     assert not any(it.kind.rests for it in decide_terms(spec.without_rest(), limits).offered)

@@ -62,7 +62,7 @@ def overfit():
     model, said, settings = nn.Linear(64, 64), [], []
     handler.emit = lambda record: said.append(record.getMessage())
     given = torch.optim.AdamW(model.parameters(), 1e-4), DataLoader(torch.randn(4000, 64), 1)
-    job = Job(model, *given, held_out_target=1.0, accumulation=4, max_accumulation=32, mirror=False)
+    job = Job(model, *given, held_out_target=1.0, accumulation=4, max_accumulation=32)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())

@@ -34,6 +34,11 @@ MAX_WEIGHT = 1000.0
 # their acknowledgements, come to about two thirds of this.
 CONTROL_PER_RANK = 1000.0
 
+_HOW_TO_MIRROR = (
+    "With mirror=True every pod computes the whole batch, and no gradient crosses. That is exact, "
+    "if training depends on no count of the script's own passes"
+)
+
 # Of a `Job`, by name.
 Options = dict[str, float]
 
@@ -125,8 +130,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     given: str | None = None
     # The script's `Limits`, if its workers can follow other terms. Those of 0.5.1 cannot.
     limits: dict[str, Any] | None = None
-    # Why it mirrors only if its owner passes `mirror=True`, if that is all that it lacks.
-    mirror_needs: str = ""
+    # It lacks only its owner's `mirror=True`.
+    could_mirror: bool = False
     # From its ticket.
     owner: str = ""
     defaults: Overrides = NO_OVERRIDES
@@ -198,15 +203,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def hint_to_mirror(self, compute_s: float, spine_s: float) -> str:
         """If only the word is lacking, and such a step's further passes would save far more."""
         copies = self.workers / min(self.pod_sizes.values(), default=1)
-        is_able = self.mirror_needs and (
-            len({*self.pod_sizes.values()}) == 1 or not self.even_shares
-        )
-        if not (is_able and 0 < (copies - 1) * compute_s < 0.75 * spine_s):
-            return ""
-        return (
-            "With mirror=True every pod computes the whole batch, and no gradient crosses. It "
-            f"needs that word as {self.mirror_needs}. Pass it if the script counts no pass twice"
-        )
+        needs_even = self.even_shares or (self.limits or {}).get("has_group")
+        is_able = self.could_mirror and not (needs_even and len({*self.pod_sizes.values()}) > 1)
+        return _HOW_TO_MIRROR * (is_able and 0 < (copies - 1) * compute_s < 0.75 * spine_s)
 
     def allows(self, setting: Setting | None) -> bool:
         """An operator may pin a job to stream at any bits, down to the fewest on offer."""

@@ -41,8 +41,8 @@ class Limits:
     # Its `lr`, or the end of its loop, may follow a count that would lag at a larger batch.
     may_count_steps: bool = False
     mirror: bool | None = None
-    # Why it needs that word to mirror. Empty if it does not, and None if it cannot mirror at all.
-    mirror_needs: str | None = None
+    # Its data and its trainer let a rank make another's passes.
+    can_mirror: bool = False
     # Its passes may meet in collectives, so if it mirrors all ranks must make as many.
     has_group: bool = False
 
@@ -72,7 +72,7 @@ class Limits:
             return f"its script says {as_typed({name: said})}, which is a limit"
         if name == "min_bits" and said is None and value < HALF_BITS and self.tolerance == 0:
             return "its script says tolerance=0, which is a limit"
-        if name == "mirror" and value and self.mirror_needs is None:
+        if name == "mirror" and value and not self.can_mirror:
             return "its data or its trainer does not let it mirror"
         if name == "max_accumulation":
             largest = said or max(DEFAULT_MAX_ACCUMULATION, own.accumulation)
@@ -100,12 +100,9 @@ class Limits:
         return "tolerance=0" if self.tolerance == 0 and not self.extra_training else None
 
     @property
-    def mirrors_unasked(self) -> bool:
-        return self.mirror is None and self.mirror_needs == ""
-
-    @property
     def may_mirror(self) -> bool:
-        return self.mirrors_unasked or bool(self.mirror and self.mirror_needs is not None)
+        """No hash shows what else a pass does, so only the owner can know."""
+        return bool(self.mirror) and self.can_mirror
 
     @property
     def opens_coder(self) -> bool:
@@ -151,7 +148,7 @@ class Limits:
         if setting.kind.repeats_compute:
             return self.may_mirror
         if setting.kind.rests:  # Nothing shows what a rank's script would have done meanwhile.
-            return bool(self.mirror) and self.may_mirror and not self.has_group
+            return self.may_mirror and not self.has_group
         return not (setting.kind.pods_differ and self.ban_on_streaming)
 
 
@@ -169,7 +166,7 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
         spec,
         offered=tuple(offered),
         given=limits.typed,
-        mirror_needs=(limits.mirror_needs or "") * (is_free and limits.mirror is None),
+        could_mirror=limits.can_mirror and is_free and limits.mirror is None,
         even_shares=spec.even_shares or (limits.has_group and limits.may_mirror),
         finite=is_finite,
         fixed_batch=limits.max_accumulation is None,

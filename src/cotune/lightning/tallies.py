@@ -63,6 +63,7 @@ class Tallies:
     def running(self) -> Iterator[None]:
         """Lightning clears its own until training begins."""
         self._metrics, self._has_begun = self._find_metrics(), True
+        self._trainer.fit_loop.job.count_in(self._metrics.values())
         self.outputs.watch()
         if self._trainer.fit_loop.open_epoch is not None:
             self.outputs.restore((self._noted or {}).get("outputs"))

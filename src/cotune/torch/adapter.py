@@ -133,6 +133,10 @@ class TrainerAdapter(Job[Any]):
         """What the job was given once, and so cannot follow if a hook changes it."""
         self._fixed |= {name: (read, read()) for name, read in readers.items()}
 
+    def count_in(self, metrics: Iterable[object]) -> None:
+        """These modules hold each rank's own sums, on which training does not depend."""
+        self._learner.mirror.counters = {id(vars(it)) for it in metrics}
+
     def refuse_changes(self) -> None:
         for name, (read, given) in self._fixed.items():
             refuse(f"changing {name} during training", read() != given, "the job has the first")

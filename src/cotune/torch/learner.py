@@ -55,7 +55,6 @@ from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
-_OWN_COUNT = "its rate follows a count of its own; pass mirror=True if that is not of passes"
 _WRITES = "its passes write to the weights"
 _ENDED_ALONE = "some ranks ended the training, or exited, while others went on"
 
@@ -384,7 +383,7 @@ class Learner(Generic[Batch]):
     def heed(self, spec: JobSpec) -> None:
         """Keeps the checks that the job's terms call for. All workers change them at one step."""
         limits, is_spread = Limits.of(spec), self.workers > 1
-        self.could_code, self.mirror.is_unasked = limits.opens_coder, limits.mirrors_unasked
+        self.could_code = limits.opens_coder
         if spec.mode == "full":  # One worker can stray only by its batch.
             heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
             self.updater.premises.heeded = heeded
@@ -528,8 +527,6 @@ class Learner(Generic[Batch]):
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
             self._watch_target(result)
-            if self.mirror.is_unasked and self.updater.schedule.has_own_count:
-                self.mirror.refusal = _OWN_COUNT
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(offer.next_opening)

@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import chain
 from math import sqrt
-from numbers import Number
 from operator import is_
 from typing import Any
 
@@ -70,8 +69,8 @@ class Mirror:
         self.objects = False
         # The hash of the weights as the passes began, if a write to them is an objection.
         self.weights: int | None = None
-        # It mirrors with no word from its owner, so it stops at any sign that it should not.
-        self.is_unasked = False
+        # The `id`s of the attribute tables of modules that only count, as a trainer's metrics do.
+        self.counters: set[int] = set()
         # Besides the model's modules, these have attributes that a pass may write to.
         self.holders: list[object] = []
         self._seeding: Seeding | None = None
@@ -164,19 +163,15 @@ class Mirror:
         return own if offered is None else offered
 
     def look_for_memory(self) -> None:
-        """A replica begins a step with this rank's attributes, which must then be its own too."""
-        if not (self.is_on and self.is_unasked):
-            return
+        """A replica begins a step with this rank's attributes, so none may carry a hidden state."""
         own = self._places[self._rank]
         for other in (it for it in self._places.values() if it is not own):
             for key in own.attributes.keys() & other.attributes.keys():
                 (table, theirs), name = other.attributes[key], key[1]
-                is_plain = other.passes == own.passes and "_buffers" in table
-                if is_plain and _may_be_kept(table.get(name)) != _may_be_kept(theirs):
-                    why = "pass mirror=True if no later step reads it"
-                    return self.refuse(
-                        f"each rank's passes set the attribute {name!r} otherwise; {why}"
-                    )
+                is_models = "_buffers" in table and id(table) not in self.counters
+                is_due = is_models and other.passes == own.passes
+                if is_due and _lasting(table.get(name)) != _lasting(theirs):
+                    self.refuse(f"each rank's passes leave another tensor in a module's {name!r}")
 
     def take_back(self) -> None:
         """What this rank's passes have assigned, as they will come again."""
@@ -199,12 +194,10 @@ class Mirror:
         return parts
 
 
-def _may_be_kept(value: object) -> list[object]:
-    """Its numbers, but for those in a graph, which the backward pass has freed."""
-    leaves = tree_leaves(value)
-    tensors = (it for it in leaves if isinstance(it, Tensor) and not it.requires_grad)
-    numbers = (it for it in leaves if isinstance(it, Number | np.ndarray))
-    return [*map(digest, chain(tensors, numbers))]
+def _lasting(value: object) -> list[object]:
+    """Its tensors' hashes, but for those in a graph, which the backward pass has freed."""
+    tensors = (it for it in tree_leaves(value) if isinstance(it, Tensor))
+    return [digest(it) for it in tensors if not it.requires_grad]
 
 
 def _norm(values: Floats) -> float:

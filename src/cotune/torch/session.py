@@ -19,16 +19,13 @@ import msgspec
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
-from torch.optim.swa_utils import AveragedModel
 
 from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.terms import Limits, decide_terms
+from cotune.core.terms import decide_terms
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.assembly import Script, make_learner, make_spec, open_data
@@ -42,7 +39,6 @@ from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.generators import Generator
 from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
@@ -62,9 +58,6 @@ from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, saf
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one
 from cotune.torch.update.updater import Goal, StepResult
-
-# What a script registers that cannot hold a count of its passes.
-_NO_COUNT = LRScheduler | AveragedModel | GradScaler | Generator
 
 _log = logging.getLogger(__name__)
 
@@ -115,7 +108,6 @@ class Session(Generic[Batch]):
         self._placement = launch.placement(options.checkpoint_every, options.quorum)
         if self._placement and self._placement.extras and self.has_group:
             raise InputError("COTUNE_MIN_WORKERS cannot work with a process group of all ranks")
-        self._script_objects = {**(options.state or {}), **(options.shared or {})}
         if self._placement and pod:  # No machine has the whole state to stash.
             self._placement = msgspec.structs.replace(self._placement, quorum=1.0, stash=None)
         self.ticket = ticket = self._placement.ticket if self._placement else None
@@ -470,32 +462,14 @@ class Session(Generic[Batch]):
 
     def _decide_terms(self) -> None:
         """Since the job was made, the script may have added a hook, momentum or a process group."""
-        optimizer, limits = self.rates.optimizer, self._with_mirroring()
+        optimizer, why = self.rates.optimizer, self.cannot_mirror or self.data.unshared
+        if why and self._limits.mirror and self.workers > 1:
+            raise InputError(f"mirror=True is not supported: {why}")
+        is_even = self.has_group or not self.data.elastic
+        limits = self._limits = replace(self._limits, can_mirror=not why, has_group=is_even)
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
-        self._limits, self._spec = limits, decide_terms(spec, limits)
-        self._learner.mirror.is_unasked = limits.mirrors_unasked
-
-    def _with_mirroring(self) -> Limits:
-        """No hash shows what else a pass does, so a script that might count passes must ask."""
-        limits, data = self._limits, self.data
-        if why := self.cannot_mirror or data.unshared:
-            if limits.mirror and self.workers > 1:
-                raise InputError(f"mirror=True is not supported: {why}")
-            return limits
-        own = [name for name, it in self._script_objects.items() if not isinstance(it, _NO_COUNT)]
-        reasons = {
-            "a trainer or Accelerate runs its loop": self.is_hosted,
-            "it has a process group": self.has_group,
-            "it draws its own batches": not data.elastic,
-            f"its object {min(own, default='')!r} may count micro-batches": own,
-            "its model has extra state": any(map(_has_extra_state, self.model.modules())),
-            "its scheduler is stateful": self.rates.is_stateful and not self.rates.lr,
-            "only its script knows where it ends": not limits.has_budget
-            and limits.target == "none",
-        }
-        needs = next((why for why, is_so in reasons.items() if is_so), "")
-        return replace(limits, mirror_needs=needs, has_group=self.has_group or not data.elastic)
+        self._spec = decide_terms(spec, limits)
 
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner
@@ -515,7 +489,3 @@ class Session(Generic[Batch]):
             name = self._spec.name
             with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
                 history.write(TargetReached(time.time(), name, self.progress.step))
-
-
-def _has_extra_state(module: nn.Module) -> bool:
-    return type(module).get_extra_state is not nn.Module.get_extra_state

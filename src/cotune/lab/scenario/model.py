@@ -109,7 +109,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             min_bits=self.min_bits,
             max_accumulation=self.max_accumulation or usual,
             tolerance=self.tolerance,
-            mirror_needs="" if mirrors else None,
+            mirror=mirrors or None,
+            can_mirror=mirrors,
         )
 
     @property

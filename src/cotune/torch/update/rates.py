@@ -110,13 +110,6 @@ class Rates:
         return not self.is_followed and self._used not in ((), self.present)
 
     @property
-    def has_own_count(self) -> bool:
-        """Its rate has been seen to follow something that is no scheduler, nor the job's count."""
-        is_by_hand = not self.scripts.named and self.scheduler is None and self.lr is None
-        has_moved = is_by_hand and self._used not in ((), self.given_rates)
-        return (self.is_stateful or has_moved) and not self.count_was_read
-
-    @property
     def is_rewritten(self) -> bool:
         return any(
             group["lr"] is not left or float(left) != value
