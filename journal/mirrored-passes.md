@@ -45,6 +45,23 @@ Every script does. The contract has always let a step give a worker any number o
 | only a script that has registered nothing that could count | Built, in "Make the passes of a mirrored step, under every interface". A tester broke it with a local counter, with `enumerate(step)`, and with a collate function that counts. The job can see none of those. |
 | end it once a rate moves and `own_steps` has not been read | Built too. It fired three steps late, with the weights 1.5e-2 from DDP's. |
 
+### Replicas in a forked child
+
+A child's side effects end with it, so this could win the default back. It was timed by itself, with no job: one core of a busy machine, one thread, and two passes and an update
+in each step. The parent forks at each step, waits while the child makes one pass and leaves its gradient in shared memory, and then makes its own. Each time is the median of 36 steps, in alternating blocks.
+
+| model | both passes in one process, ms | one in a child, ms | of that, the `fork` call | ratio |
+| --- | --- | --- | --- | --- |
+| `ssm-audio` | 49 | 114 | 11 | 2.3 |
+| `flow-policy` | 47 | 112 | 11 | 2.4 |
+| `ctc-speech` | 49 | 101 | 11 | 2.0 |
+| `point-clouds` | 33 | 100 | 12 | 3.0 |
+| `vae-strokes` | 54 | 128 | 13 | 2.4 |
+| `next-item` | 51 | 164 | 19 | 3.2 |
+
+So it would take the fleet from twice its compute to about five times. The rest of the cost was not split between copied pages and the child's exit. A child that lasts was not tried: its copy of the
+script's variables would go stale. Nor would any child stop a write to a file, or serve a loader's processes.
+
 ## Wrong guesses
 
 - `step.is_last` first meant the worker's last pass. A penalty that is added there was then added once for each lane, and not once for each rank.
