@@ -237,6 +237,13 @@ def test_passes_that_write_what_cannot_be_shared_are_done_again_and_summed(tmp_p
         assert (ours["weights"] == theirs["weights"]).all()
 
 
+def test_so_they_are_if_a_worker_had_none(tmp_path):
+    runs = (partial(train, pin, Taught, partial(points, 96)) for pin in (SUMS, MIRRORS))
+    summed, mirrored = launch(tmp_path, *runs, workers=3, pod_size=2)
+    assert mirrored[0]["replicas"]
+    assert all((it["weights"] == summed[0]["weights"]).all() for it in mirrored)
+
+
 def wide():
     torch.manual_seed(0)
     return nn.Sequential(nn.Linear(8, 4096), nn.Tanh(), nn.Linear(4096, 3), Summing())

@@ -152,7 +152,7 @@ class FitLoop(_FitLoop):
                 os.environ["LOCAL_WORLD_SIZE"] = str(trainer.num_devices)
                 undo.callback(os.environ.pop, "LOCAL_WORLD_SIZE")
             require_same_workers(trainer.world_size, "set devices and num_nodes to match")
-            return TrainerAdapter(
+            job = TrainerAdapter(
                 module,
                 trainer.optimizers[0],
                 loader,
@@ -166,6 +166,9 @@ class FitLoop(_FitLoop):
                 own=own,
                 **{**self._options, "shared": shared},
             )
+        if loader is not self._combined_loader.iterables:
+            job.cannot_mirror = "with limit_train_batches or several loaders, each rank reads alone"
+        return job
 
     def run(self) -> None:
         job, trainer, steps, trainer_state = (

@@ -42,7 +42,9 @@ class Summed(NamedTuple):
         sharding.compare(0 if redone else before)
         result, signals = redone or (yield from learner.apply(commit, setting))
         share = learner.updater.clipping.take_residual_share()
-        digest = learner.state.digest(sharding.spread)
+        # An untrained weight's first move is taken back only later, and idle workers made none.
+        goes_back_to = redone and not learner.is_hosted and learner.mirror.weights
+        digest = goes_back_to or learner.state.digest(sharding.spread)
         ends = learner.has_ended, learner.reached_target
         one_model = learner.updater.needs_one_model
         applied = Applied(signals, digest, *ends, share, needs_one_model=one_model)
