@@ -100,6 +100,10 @@ def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
     assert summed >= job.gradient_bytes and not mirrored
 
 
+def test_a_mirrored_steps_long_update_is_known_at_once():
+    assert timed(spec(), MIRRORED, 0.001, steps=3).own_s[1] == pytest.approx(0.011, rel=0.01)
+
+
 def test_the_bytes_of_the_last_sum_do_not_count_against_mirroring():
     assert not timed(spec(), MIRRORED, 0.6, sent=750_000_000, steps=1).sent_bytes[1]
 

@@ -61,6 +61,8 @@ class Belief:
         self.rounds_gradient: Mask = self._other_batch | ~grid.keeps_off
         self.rounds_gradient[self.default] = False
         self._least_fitting_bits = spec.least_fitting_bits
+        # Its setting, if it last restarted at rest: going to rest is itself a restart.
+        self._rested: Setting | None = None
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
         self._codes = np.array([code(each) for each in grid.settings], dtype=float)
@@ -155,12 +157,15 @@ class Belief:
         ):
             self.memory.cleared_pods = 0
         self._observer.rewind(step)
+        self._rested = given.setting if given and given.setting.kind.rests else None
         self._alarms = -1
         return failure
 
     def outlook(self) -> Outlook:
         grid, family = self.grid, self.family
-        present = grid.index.get(self.memory.setting or self.spec.default, self.default)
+        present = grid.index.get(
+            self.memory.setting or self._rested or self.spec.default, self.default
+        )
         slowdown, doubt = estimate(self._points_ahead(), self.default, family.fit)
         self.slowdown = slowdown - slowdown[self.default]
         # A setting that has not been through a trial may also stall.

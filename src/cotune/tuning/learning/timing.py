@@ -175,7 +175,8 @@ class Timing(Struct, array_like=True):
     ) -> None:
         rest_s = max(step.step_s - step.compute_s - crossing.bytes_s, 0.0)
         # One long stall must not send the job to the link.
-        _warmly(self.off_spine_s, min(rest_s, _or_zero(self.off_spine_s) + step.compute_s))
+        most_s = 2 * self.off_spine_s.value + step.compute_s if self.off_spine_s.count else math.inf
+        _warmly(self.off_spine_s, min(rest_s, most_s))
 
     def _observe_streamed(
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
