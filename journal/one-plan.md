@@ -32,6 +32,9 @@ models' critical batches are small. On `scenarios/mixed.toml`, whose batches gro
 `best-per-job` 1.06, `best-fixed` 1.27, `one-pod` 1.31 and `precision-only` 3.2. `bandit` takes 0.90 there, but it ignores owners' terms, and a
 budget's stand-in recording shows no harm.
 
+Twelve of those jobs, cut to 200 steps and replayed over real sockets, took 109 s where the simulator gives 107. The headline's shape with no option took 55 s so,
+for 51, before the faults below were mended. Neither run trained a model.
+
 ## The order of senders
 
 Twelve exact jobs that may not mirror, on the headline's spine, simulated at one seed. The last column is the most by which any job ends later than under equal shares.
