@@ -32,7 +32,12 @@ models' critical batches are small. On `scenarios/mixed.toml`, whose batches gro
 `best-per-job` 1.06, `best-fixed` 1.27, `one-pod` 1.31 and `precision-only` 3.2. `bandit` takes 0.90 there, but it ignores owners' terms, and a
 budget's stand-in recording shows no harm.
 
-Twelve of those jobs, cut to 200 steps and replayed over real sockets, took 109 s where the simulator gives 107. The headline's shape with no option took 55 s so,
+At seeds 4 to 6, which were run only afterwards, the finished planner took 1.63 times compute. `mirror-knob` took 1.67, one strong list of fixed settings 1.79,
+`one-pod` 2.25 and `precision-only` 4.04. The largest move was 0.10 to 0.14. At seed 4, where the usual spine gave 1.58, two failovers gave 1.58, an eighth of the spine 2.03 and
+four times it 1.35. Reversals were 0.04 a job-minute under steady load, and up to 0.63 under the swinging one. The worst job took 1.58 of its time in one pod:
+at rest on 3+1, three workers take two turns at four micro-batches.
+
+Twelve jobs of the mixed fleet, cut to 200 steps and replayed over real sockets, took 109 s where the simulator gives 107. The headline's shape with no option took 55 s so,
 for 51, before the faults below were mended. Neither run trained a model.
 
 ## The order of senders

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from cotune.core.configuration import Configuration
+from cotune.core.configuration import Configuration, Setting
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
 from cotune.tuning.arrays import Mask, Reals, code, shared_grid
