@@ -69,6 +69,7 @@ class SearchPolicy:
             self._granter.shares.remove(self._beliefs[job].spec)
             self._knowledge.retire(job)
             del self._seats[job]
+            self._newcomers.pop(job, None)
             self._is_reseated = True
 
     def observe_step(self, now: float, measurement: Measurement) -> None:
