@@ -11,6 +11,8 @@ from torch.nn.functional import cross_entropy
 from torchmetrics import SumMetric
 
 import cotune.lightning
+from cotune.accelerate import Accelerator
+from cotune.core.errors import InputError
 from tests.pytorch import sharded, test_transformers
 from tests.pytorch.hosting import as_torchrun
 from tests.pytorch.test_mirroring import MIRRORS, SUMS, launch
@@ -45,6 +47,7 @@ def hugging_face(has_own_backward, pin, folder):
                     self.rows += len(inputs["labels"])
                     seen["trainer"] = self
                     seen["replicas"] += self.job.step.is_replica
+                    loss = loss * (1 + self.accelerator.sync_gradients)
                 return Passed.apply(loss) if has_own_backward and model.training else loss
 
         return Counting
@@ -89,6 +92,9 @@ class Module(pl.LightningModule):
         self.replicas.update([self.trainer.job.step.is_replica])
         return loss
 
+    def validation_step(self, batch, number):
+        self.heard.append(("validation", self.global_step))
+
     def on_after_backward(self):
         self.heard.append(("backward", self.global_step))
 
@@ -104,8 +110,8 @@ def lightning(habit, pin, folder):
     off = "logger", "enable_progress_bar", "enable_model_summary", "enable_checkpointing"
     given = {"accelerator": "cpu", "devices": 2, "strategy": "ddp", **dict.fromkeys(off, False)}
     given |= {"max_epochs": 2, "accumulate_grad_batches": 2, "cotune": {"pin": pin}}
-    trainer, module = cotune.lightning.Trainer(**given), Module(habit)
-    trainer.fit(module, points(54))
+    trainer, module = cotune.lightning.Trainer(**given, val_check_interval=3), Module(habit)
+    trainer.fit(module, points(54), points(8))
     loss = trainer.callback_metrics["loss_epoch"].item()
     return module.replicas[True], module.heard, [loss, *weights(module)]
 
@@ -122,6 +128,35 @@ def test_lightning_mirrors_a_transfer_hook_but_no_edit_to_a_batch(tmp_path):
     (augments, _), (edits, _), (summed, _) = launch(tmp_path, *runs)
     assert augments[0] == 14 and 0 < edits[0] < 14
     np.testing.assert_allclose(edits[2], summed[2], atol=1e-5)
+
+
+def gathers(folder):
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=2, cotune={"pin": MIRRORS})
+    model, refused = classifier(), []
+    parts = model, torch.optim.SGD(model.parameters(), 0.1), points(16)
+    model, optimizer, loader = accelerator.prepare(*parts)
+
+    def gather(values):
+        try:
+            return len(accelerator.gather(values))
+        except InputError as error:
+            refused.append(str(error))
+
+    for inputs, labels in loader:
+        with accelerator.accumulate(model):
+            if accelerator.is_replica:
+                gather(model(inputs))
+            accelerator.backward(cross_entropy(model(inputs), labels))
+            optimizer.step()
+        gathered = gather(labels)
+    accelerator.end_training()
+    return refused, gathered
+
+
+def test_a_collective_across_pods_must_wait_for_the_end_of_the_step(tmp_path):
+    [ranks] = launch(tmp_path, partial(as_torchrun, gathers, tmp_path))
+    for refused, gathered in ranks:  # In two replicas, and between four passes.
+        assert len(refused) == 5 and "mirror=True" in refused[0] and gathered == 8
 
 
 def with_shards(sharding, way):

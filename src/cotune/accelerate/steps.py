@@ -138,6 +138,8 @@ class Steps:
             self._commit(step)
         elif self.ahead:
             step.next_batch()
+        else:
+            step.mirror.bar_collectives()
 
     def _keep(self, gradients: dict[int, Tensor]) -> None:
         """The exchange overwrites the job's own sum."""

@@ -34,10 +34,11 @@ class Replicas:
         if not (self._step.mirror.is_on and has_own_hook(hearers, _HOOK, "lightning")):
             return nullcontext()
 
-        def note(batch: Any) -> None:
-            before = digest(batch)
-            self._was_changed = lambda: digest(batch) != before
-            stock(batch)
+        def note(batch: Any, *loader: Any) -> None:
+            if trainer.training:  # A validation may come inside the step.
+                before = digest(batch)
+                self._was_changed = lambda: digest(batch) != before
+            stock(batch, *loader)
 
         return swapped(connector, on_batch_start=note)
 

@@ -12,6 +12,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from contextvars import ContextVar
 from datetime import timedelta
 from functools import partial, reduce
 from types import SimpleNamespace
@@ -26,6 +27,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.environment import ticket_path
+from cotune.core.errors import InputError
 from cotune.core.tickets import Ticket, derive_key, read_ticket
 from cotune.torch.peers import watch
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
@@ -72,6 +74,8 @@ _SHORT_FORMS = {
 _STOCK = dict(vars(dist.ProcessGroup))
 _NOTHING = torch.empty(0)
 _waits = SimpleNamespace(are_interruptible=bool)
+# Why this thread must make no collective across pods for now, if so.
+refusal = ContextVar("refusal", default="")
 
 Tensors = Sequence[Tensor]
 
@@ -120,6 +124,8 @@ def _sealed_methods(ticket: Ticket) -> dict[str, Callable[..., Any]]:
         def call(group: dist.ProcessGroup, *arguments: Any, **options: Any) -> Any:
             if _is_inside_pod(group):
                 return _STOCK[name].__get__(group)(*arguments, **options)
+            if why := refusal.get():
+                raise InputError(why)
             caller = sys._getframe(1).f_globals.get("__name__", "")
             if caller != dist.all_reduce.__module__:
                 # PyTorch's own call on a group may pair with one from C++, as in DDP's `join`.

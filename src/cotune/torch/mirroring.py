@@ -17,12 +17,18 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.gradients import Floats
+from cotune.torch import groups
 from cotune.torch.contents import digest
 from cotune.torch.generators import Seeding
 from cotune.torch.source import Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value
 from cotune.torch.tensors.notes import ABSENT
 from cotune.worker.trainer import Assignment
+
+_COLLECTIVE = (
+    "mirror=True is not supported: the script makes a collective across pods inside a step, where "
+    "all pods are at the same micro-batch. Make it after the step, or leave the keyword out"
+)
 
 
 @dataclass(frozen=True)
@@ -117,11 +123,18 @@ class Mirror:
         self._tables = [*self._buffers.tables(), *map(vars, self.holders)]
         self._seen = [*map(dict.copy, self._tables)]
         self._seeding = self._data.seeding(seed, "pass")
+        if place not in self._own:
+            self.bar_collectives()
+
+    def bar_collectives(self) -> None:
+        """Until a pass begins or ends. One would give each pod its own values twice, or hang."""
+        groups.refusal.set(_COLLECTIVE * self.is_on)
 
     def count(self, count: float) -> None:
         self._places[self._shown].count += count
 
     def end_pass(self) -> None:
+        groups.refusal.set("")
         if not self._seeding:
             return
         self._seeding.end()

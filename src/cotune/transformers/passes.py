@@ -72,7 +72,8 @@ class Passes:
                 for inputs, labels, share, whole in filter(None, row):
                     trainer.current_gradient_accumulation_steps = whole
                     step.next_batch()
-                    trainer.accelerator.sync_gradients = not step.has_more
+                    is_last = step.is_last if step.mirror.is_on else not step.has_more
+                    trainer.accelerator.sync_gradients = is_last
                     self._pass(inputs, labels, share, whole)
                     step.mirror.end_pass()
                     if not step.is_replica:
