@@ -5,10 +5,12 @@ from itertools import chain
 
 import numpy as np
 import pytest
+import torch
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.core.terms import Limits, decide_terms
 from cotune.torch import Job
@@ -36,13 +38,20 @@ def work(is_split, breaks_at=None):
 
 @pytest.mark.parametrize(
     ("given", "rests"),
-    [({}, False), ({"mirror": True}, True), ({"mirror": True, "has_group": True}, False)],
+    [({}, False), ({"mirror": True}, False), ({"rest": True}, True)],
 )
 def test_only_its_owners_word_lets_a_job_rest(given, rests):
     own, limits = Setting(32, 1), Limits(can_mirror=True, **given)
     spec = JobSpec(name="job", offered=(own,), default=own, gradient_bytes=4)
     assert any(it.kind.rests for it in decide_terms(spec, limits).harmless) == rests
     assert not any(it.kind.rests for it in decide_terms(spec.without_rest(), limits).offered)
+
+
+@pytest.mark.parametrize("given", [{"quorum": 1}, {"state": {"it": torch.nn.Linear(1, 1)}}])
+def test_a_job_that_needs_all_its_ranks_is_refused(given):
+    model, optimizer, data = parts()
+    with pytest.raises(InputError, match="no pod can rest"):
+        Job(model, optimizer, DataLoader(data), rest=True, **given)
 
 
 @pytest.fixture

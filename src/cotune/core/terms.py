@@ -41,6 +41,7 @@ class Limits:
     # Its `lr`, or the end of its loop, may follow a count that would lag at a larger batch.
     may_count_steps: bool = False
     mirror: bool | None = None
+    rest: bool = False
     # Its data and its trainer let a rank make another's passes.
     can_mirror: bool = False
     # Its passes may meet in collectives, so if it mirrors all ranks must make as many.
@@ -148,7 +149,7 @@ class Limits:
         if setting.kind.repeats_compute:
             return self.may_mirror
         if setting.kind.rests:  # Nothing shows what a rank's script would have done meanwhile.
-            return self.may_mirror and not self.has_group
+            return self.rest
         return not (setting.kind.pods_differ and self.ban_on_streaming)
 
 

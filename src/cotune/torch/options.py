@@ -57,6 +57,9 @@ class Options:
     average_weights: bool = True
     steady_rate: bool | None = None
     mirror: bool | None = None
+    # Spares uneven or unlike pods a slow link. It is off as a resting rank runs none of its loop.
+    # Turn it on if only rank 0 evaluates and stops the job. See journal/rest.md.
+    rest: bool = False
     mode: Mode = "full"
     pin: Pin | None = None
     min_bits: float | None = None
@@ -104,15 +107,16 @@ class Options:
             raise InputError(f"family must be a string, not {self.family!r}")
         words = "fitted_schedule", "stateful_schedule", "steady_rate", "mirror"
         said = [it for it in words if getattr(self, it) is not None]
-        for name in "iid_data", "average_weights", *said:
+        for name in "iid_data", "average_weights", "rest", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
-        if isinstance(self.pin, Sequence) and any(it in (MIRROR, REST) for it in self.pin):
+        if isinstance(self.pin, Sequence) and MIRROR in self.pin:
             if self.mirror is False:
-                raise InputError(
-                    "the job is pinned to mirror or rest, but mirror=False forbids that"
-                )
+                raise InputError("the job is pinned to mirror, but mirror=False forbids that")
             self.mirror = True
+        self.rest |= isinstance(self.pin, Sequence) and REST in self.pin
+        if self.rest and (self.state or self.quorum == 1):
+            raise InputError("no pod can rest in a job that needs all ranks: quorum=1, or `state`")
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
             raise InputError(f"stage is a name for this part of the training, not {self.stage!r}")
         self.keep = [self.keep] if isinstance(self.keep, str) else self.keep
@@ -181,6 +185,7 @@ class Options:
             average_weights=self.average_weights,
             may_count_steps=(has_lr and self._lr_may_lag) or (counts and not self.has_budget),
             mirror=self.mirror,
+            rest=self.rest,
         )
 
     def length(

@@ -466,6 +466,9 @@ class Session(Generic[Batch]):
         if why and self._limits.mirror and self.workers > 1:
             raise InputError(f"mirror=True is not supported: {why}")
         is_even = self.has_group or not self.data.elastic
+        if (why or is_even) and self._limits.rest and self.workers > 1 and self.ticket:
+            why = why or "it has a process group, or no rank can load another's batches"
+            raise InputError(f"no pod of this job can rest: {why}")
         limits = self._limits = replace(self._limits, can_mirror=not why, has_group=is_even)
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)

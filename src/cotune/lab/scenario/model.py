@@ -111,6 +111,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             tolerance=self.tolerance,
             mirror=mirrors or None,
             can_mirror=mirrors,
+            rest=any(run.setting.kind.rests for run in self.recording.runs),
         )
 
     @property

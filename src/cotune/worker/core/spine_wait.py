@@ -30,7 +30,7 @@ class SpineWait:
             return None
         if step.setting.kind.repeats_compute and _lacks_word_to_rest(spec):
             self._has_said = True
-            return "the job mirrors at its smallest pod's pace. With mirror=True, that pod may rest"
+            return "the job mirrors at its smallest pod's pace. With rest=True, that pod may rest"
         self._steps += 1
         self._step_s += step.step_s
         self._spine_s += step.parts.spine_s
