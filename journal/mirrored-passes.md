@@ -34,6 +34,21 @@ scale is within 0.1% of a summed run's, and the outlier check's baseline within 
 
 The first design had each place tallied by its owner, and the tallies summed over all pods. That puts the spine's delay in every step.
 
+## What it costs
+
+The aim was no more than the same two passes and update under stock PyTorch, and it is missed. These are processor times of all threads of rank 0, in a pinned job on pods of 1+1. Each is the median of 60 steps,
+with a stock step after each, on a busy machine (live training, one run).
+
+| model | mirrored, ms | stock, ms | of the difference: seeding, views and samples |
+| --- | --- | --- | --- |
+| `ssm-audio` | 58 | 51 | 1.4 |
+| `flow-policy` | 62 | 48 | 1.5 |
+| `point-clouds` | 40 | 32 | 2.0 |
+| `next-item` | 57 | 48 | 1.2 |
+
+The rest is spread over the copy and the hashes of the weights, the gradient's flat copy, its hash and the round. Seeding and restoring three generators took 151 µs, a third of it for NumPy to give
+its state. That is now read only if it has changed, and the whole takes 75 µs.
+
 ## Who needs the keyword
 
 Every script does. The contract has always let a step give a worker any number of micro-batches. But that was rare, so a script that counts them seems to work.
