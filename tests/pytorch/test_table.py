@@ -23,7 +23,10 @@ def test_it_ends_as_under_the_stock_library(issue_ticket, tmp_path, cell):
 @pytest.mark.parametrize(
     "cell",
     [Cell("RaggedParts", it, "mirror", 1) for it in INTERFACES[1:]]
-    + [Cell("BoundsNorms", "session", "mirror", 1)],
+    + [
+        Cell("BoundsNorms", "session", "mirror", 1),
+        Cell("NormalisesTwice", "accelerate", "mirror", 3),
+    ],
     ids=str,
 )
 def test_so_it_does_if_it_mirrors_at_seeded_steps(issue_ticket, tmp_path, cell):

@@ -182,6 +182,8 @@ class Steps:
         job = self._job
         kept = [(job.gradients.parameters[at], it.to_dense()) for at, it in self._gradient.items()]
         draws, done = job.data.generators.capture(), job.copy_state()
+        if self.step and self.step.mirror.is_on:
+            job.buffers.undo()
         job.holding.take_back_step()
         done.drop_unchanged()
         self.step, left_over, self._left_over = None, self._left_over, 0

@@ -441,9 +441,10 @@ class Learner(Generic[Batch]):
         """If other numbers of passes than the owner's may have left the wrong weights."""
         ranks, quota = self.assignment.participants, self.assignment.quota
         if self.mirror.is_on and Tally.unpack(commit.tally, setting).objections:
-            if not (self.is_hosted and self.updater.script_steps):  # That keeps its passes.
+            # Such a host sends its gradient again, and so first copies what its passes wrote.
+            if not (keeps_writes := self.is_hosted and self.updater.script_steps):
                 self.mirror.take_back()
-            return self._abort(self.skipped_step(setting, ()))
+            return self._abort(self.skipped_step(setting, ()), keeps_writes)
         if is_matched:
             self.pass_writes.tries = 0
             return None
@@ -456,9 +457,10 @@ class Learner(Generic[Batch]):
         self.state.progress.finished = self.stop_requested = False
         return self._abort(skipped)
 
-    def _abort(self, skipped: StepResult) -> tuple[StepResult, Signals]:
+    def _abort(self, skipped: StepResult, keeps_writes: bool = False) -> tuple[StepResult, Signals]:
         self.pass_writes.take_back()  # Before the step's hash is taken.
-        self.buffers.undo()
+        if not keeps_writes:
+            self.buffers.undo()
         self.batches.rewind()
         self._step_is_open = False
         signals = Signals(None, own_steps=self.state.progress.batches_seen)
