@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from cotune.core import messages
+from cotune.core.releases import RELEASE
 from cotune.core.tickets import Address
 from cotune.transport import uplink
 
@@ -43,5 +44,7 @@ def test_a_lead_is_not_cut_off_while_it_hears_a_leader_or_every_replica(
     clock.monotonic.return_value = uplink.CUT_OFF_S
     for address in replicas[:heard]:
         said = messages.encode(messages.Presence(term=term)), OSError()
-        asyncio.run(link._listen(Mock(receive=AsyncMock(side_effect=said)), address))
+        asyncio.run(
+            link._listen(Mock(receive=AsyncMock(side_effect=said), release=RELEASE), address)
+        )
     assert link.is_cut_off == is_cut_off
