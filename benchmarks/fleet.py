@@ -6,6 +6,8 @@ best_peer_over_joint  the best outside peer's time over cotune's. A peer's job t
                       2% above DDP's loss gets the longer schedule that it needs
 default_over_compute, default_worst_loss_over_ddp    the first two, with no option
 default_over_one_pod  that time, over stock DDP's in each job's largest pod with the same batch
+mirror_over_compute, mirror_worst_loss_over_ddp, mirror_over_one_pod    those, with mirror=True
+joint_mirror_over_compute, joint_mirror_worst_loss_over_ddp    with that and the tolerance
 
 Times are geometric means over the jobs, from the first step to the last. It needs a core for each
 worker, and about eight more. To measure the rest once, and then only cotune:
@@ -25,13 +27,13 @@ from pathlib import Path
 from races import contenders
 from races.contenders import positive
 from races.entries import say
-from races.fleet import FLEETS, STOCK, Fleet, conclude, figures
+from races.fleet import FLEETS, MIRRORING, STOCK, Fleet, conclude, figures
 from races.suite import FIRST_SEED, named
 
 from cotune.core.errors import CotuneError, InputError
 
 WORKERS = 24
-DEFAULT_CONTENDERS = ("alone", "exact", "one-pod", "peers", "joint", "default")
+DEFAULT_CONTENDERS = ("alone", "exact", "one-pod", "peers", "joint", "default", *MIRRORING)
 
 
 def read(path):

@@ -11,8 +11,9 @@ mirror_knob_over_joint   each job sends its fewest allowed bits or mirrors, over
 one_pod_over_joint       stock DDP in each job's largest pod with the same batch, over cotune
 worst_loss_over_ddp      of the jobs with a budget, the worst final held-out loss over DDP's
 
-Times are geometric means over the jobs, from each one's arrival. It needs 32 cores, and 5 to 15
-minutes for each contender. To measure the rest once, and then only cotune:
+Every job passes mirror=True. Times are geometric means over the jobs, from each one's arrival.
+It needs 32 cores, and 5 to 15 minutes for each contender.
+To measure the rest once, and then only cotune:
 
     python benchmarks/larkspur.py --contenders alone diloco --json > rest.json
     python benchmarks/larkspur.py --contenders joint joint@../old --repeats 3 --against rest.json

@@ -97,7 +97,7 @@ def test_contenders_differ_only_in_their_method():
     known = [{"batches": 9, "padding_s": {"2": 0.2}}] * 2
     given = [forty_runs.entries(PAIR, name, known, 60) for name in ("joint", "diloco", "alone")]
     assert len({tuple(it._replace(method="", options=None) for it in each) for each in given}) == 1
-    assert given[0][0].options["job"] == {"max_accumulation": 16}
+    assert given[0][0].options["job"] == {"mirror": True, "max_accumulation": 16}
 
 
 def run(contender, *times, reached=True):

@@ -25,6 +25,7 @@ RACE, WIDE_RACE = "annealed", "four-pods"
 # By Larkspur's ratio `skip-gram` alone would need more than the fastest spine.
 FLEETS = SUITES | {"seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves", "lstm-lm")}
 FOUR_PODS = (1, 1, 1, 1)
+MIRRORING = "default+mirror=true", "joint+mirror=true"
 SEEDS_A_FLEET = 1000
 _TIMES = "seconds", "passes_s"
 # Fewer workers run faster where cores are hyperthreads. Here copies of the jobs use the freed ones.
@@ -236,6 +237,7 @@ def figures(runs):
         if row["finished"] and best and is_ours(name):
             row["best_peer_over"] = times[best] / times[name]
     joint, default = rows.get("joint", {}), rows.get("default", {})
+    mirror, both = (rows.get(name, {}) for name in MIRRORING)
     return {
         "joint_over_compute": joint.get("over_compute"),
         "worst_loss_over_ddp": joint.get("worst_loss_over_ddp"),
@@ -243,6 +245,11 @@ def figures(runs):
         "default_over_compute": default.get("over_compute"),
         "default_worst_loss_over_ddp": default.get("worst_loss_over_ddp"),
         "default_over_one_pod": default.get("over_one_pod"),
+        "mirror_over_compute": mirror.get("over_compute"),
+        "mirror_worst_loss_over_ddp": mirror.get("worst_loss_over_ddp"),
+        "mirror_over_one_pod": mirror.get("over_one_pod"),
+        "joint_mirror_over_compute": both.get("over_compute"),
+        "joint_mirror_worst_loss_over_ddp": both.get("worst_loss_over_ddp"),
         "best_peer": best,
         "contenders": rows,
     }

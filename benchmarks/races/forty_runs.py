@@ -149,7 +149,7 @@ def entries(fleet, contender, known, give_up_s):
             winner = swept(job.model, contender, fleet.race)["trials"][0]
             method, options = contender, winner["options"]
         else:
-            given = TERMS[job.terms].options | name_and_options(contender)[1]
+            given = {"mirror": True} | TERMS[job.terms].options | name_and_options(contender)[1]
             method, options = "cotune", {"job": given}
         way = method, options | {"give_up_s": limit_s}, _most_batches(job), job.seed
         padding_s = reference["padding_s"][str(sum(layout))]

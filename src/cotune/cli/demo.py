@@ -23,7 +23,7 @@ def demonstrate(live: Path, simulated: Path) -> bool:
         run_policy(load(simulated), "joint", out)
         clean = True
     outcome = conclude(out, as_json=False)
-    console.print(f"\nTo see the bits follow the load: cotune report {out}", soft_wrap=True)
+    console.print(f"\nTo see the steps follow the load: cotune report {out}", soft_wrap=True)
     return clean and outcome.geomean_s is not None and not outcome.violations
 
 
