@@ -27,6 +27,14 @@ checkpoint, so the state crosses once.
 
 A `break` has no good answer. The ranks that leave may have no step to give, and the resting ones would wait for them, or train on past the break. So those exit with status 0, and never run on with stale weights.
 
+## What the explorer still finds
+
+Of 1,800 random schedules with `rests=True`, seeds 1000 to 1899 and 2000 to 2899, four had the resting ranks begin a generation while a rank that computed still lived. Three had a firewall that rejects, whose refusal looks like a dead rank's door.
+In one of those the controller could not hear that rank either, and its steps were done again. The others were about to go back anyway, or lost one step. The ledger fenced the old generation each time, and no result was wrong.
+To trust no refusal would make every real loss of the pod cost the 120 s for which a silent holder is awaited. That is not settled.
+
+Two judges were changed for rest. A generation may have no rank of the one before, if that one rested and all of its ranks are dead. And a resting rank's old step need not be saved for a second launch, if the awake ranks trained on from it.
+
 ## Figures
 
 Live training: `benchmarks/fleet.py --models flow-policy --jobs 1 --seed 59`, 500 steps on the congested spine of about 215 Mb/s. The whole cluster had three cores of a busy machine, which costs cotune more than it does DDP,
