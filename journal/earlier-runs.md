@@ -278,7 +278,7 @@ The first came before the last changes to streaming. Figures in bold miss their 
 | --- | --- | --- | --- | --- |
 | exchanging nothing | 19.7; 21.3 | 1 | | |
 | DDP with its bf16 hook, extrapolated from 6% of its steps, in an earlier sitting | 524, 528, 515 | 25 | | |
-| the [cautious coder](../docs/codecs.md) within its safe bound, in an earlier sitting | 108.5 | 5.1 | 5.5, once it is the default | 1.003 |
+| the [cautious coder](../docs/tuning.md#rungs) within its safe bound, in an earlier sitting | 108.5 | 5.1 | 5.5, once it is the default | 1.003 |
 | `tolerance=0.02`, which streams | 28.5, 28.4; 29.2, 28.3 | **1.44**; 1.35 | 1.4 | **1.024, 1.030**; 1.015, **1.027** |
 | swept DiLoCo | 21.7; not run | 1.10 | | 1.021 |
 
@@ -288,7 +288,7 @@ The first came before the last changes to streaming. Figures in bold miss their 
 - The coder's row was measured with `CAUTIOUS_BY_DEFAULT` set in `core/harm.py`.
 - Streaming in 0.4.0 took 1.93 to 2.07 times the compute, at seed 31.
 - **DiLoCo is faster.** Its time over streaming's was **0.76**, for a floor of 0.8.
-- The six models guided the design of [factors](../docs/streaming.md#factors).
+- The six models guided the design of [factors](rules-in-0.6.md#factors).
 - **With `--four-pods`,** half of the jobs split their batch over four pods, and 36 workers share the cores. In one run streaming took 36.1 s, with a worst loss of 1.015. That is **1.93** times the 18.7 s of
   exchanging nothing. DiLoCo took 1.34 times its compute, with 1.027, in one run at seed 41.
 - The streamed jobs' mean loss on two pods was 1.005 of DDP's. Every loss over 1.015 there was [`ctc-speech`'s](../docs/figures.md#no-harm).

@@ -63,7 +63,7 @@ _log = logging.getLogger(__name__)
 
 
 class Session(Generic[Batch]):
-    """Joins a script's own loop to a job. docs/session.md describes it, and each option.
+    """Joins a script's own loop to a job. docs/training.md describes it.
 
     for step in session.steps():
         for inputs, labels in step:

@@ -1,1 +1,1 @@
-"""The coder whose error is bounded by each value's own scale. docs/codecs.md explains it."""
+"""The coder whose error is bounded by each value's own scale. docs/tuning.md explains it."""
