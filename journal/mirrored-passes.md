@@ -57,7 +57,7 @@ Every script does. The contract has always let a step give a worker any number o
 | --- | --- |
 | any `Job` with a schedule and an end | A registered count of tokens may drive a temperature or a loss's weight, and not only the rate. |
 | watch whether registered objects change inside a pass | A script adds up in a local variable, and registers it after the step. |
-| only a script that has registered nothing that could count | Built, in "Make the passes of a mirrored step, under every interface". A tester broke it with a local counter, with `enumerate(step)`, and with a collate function that counts. The job can see none of those. |
+| only a script that has registered nothing that could count | Built, in "Make the passes of a mirrored step, under every interface". [A tester broke it](breaking-the-mirror.md) with a local counter, with `enumerate(step)`, and with a collate function that counts. The job can see none of those. |
 | end it once a rate moves and `own_steps` has not been read | Built too. It fired three steps late, with the weights 1.5e-2 from DDP's. |
 
 ### Replicas in a forked child
