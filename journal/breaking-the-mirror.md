@@ -4,7 +4,7 @@
 train or report wrongly through a pass's side effects, and any class of script that breaks needs a keyword. The tester was a model. An hour was asked for, and it took about 35 minutes, of which the first five broke the default.
 
 **Method.** Live training on one machine, one run of each script. The first part had two pods of one worker, a spine capped at 1 Mb/s, a model of 10,000 weights and 24 steps.
-Each script was compared with itself under `COTUNE_DISABLE=1`. A gap is the largest difference in a weight. Right runs had gaps under 2e-7, or up to 1.3e-4 if they summed at 16 bits.
+Each script was compared with itself under `COTUNE_DISABLE=1`. A gap is the largest difference in a weight. Right runs had gaps under 2e-7, or up to 1.5e-4 if they summed at 16 bits.
 
 ## With no option
 
