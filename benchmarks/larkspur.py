@@ -11,7 +11,8 @@ mirror_knob_over_joint   each job sends its fewest allowed bits or mirrors, over
 one_pod_over_joint       stock DDP in each job's largest pod with the same batch, over cotune
 worst_loss_over_ddp      of the jobs with a budget, the worst final held-out loss over DDP's
 
-Every job passes mirror=True. Times are geometric means over the jobs, from each one's arrival.
+Every job passes mirror=True, and those on uneven pods rest=True.
+Times are geometric means over the jobs, from each one's arrival.
 It needs 32 cores, and 5 to 15 minutes for each contender.
 To measure the rest once, and then only cotune:
 

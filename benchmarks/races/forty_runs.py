@@ -149,7 +149,8 @@ def entries(fleet, contender, known, give_up_s):
             winner = swept(job.model, contender, fleet.race)["trials"][0]
             method, options = contender, winner["options"]
         else:
-            given = {"mirror": True} | TERMS[job.terms].options | name_and_options(contender)[1]
+            words = {"mirror": True} | ({"rest": True} if len(set(layout)) > 1 else {})
+            given = words | TERMS[job.terms].options | name_and_options(contender)[1]
             method, options = "cotune", {"job": given}
         way = method, options | {"give_up_s": limit_s}, _most_batches(job), job.seed
         padding_s = reference["padding_s"][str(sum(layout))]
