@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from cotune.collective.arrivals import Arrivals
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Setting
 from cotune.history.check import check
@@ -18,7 +19,7 @@ from cotune.worker.core.lanes import places_by_rank
 from cotune.worker.core.mirror import SUMS_DIFFER, UNLIKE
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
-from tests.worker.test_one_trip import Spine
+from tests.worker.test_one_trip import Alternating, Spine
 
 MIRRORED, VALUES = Setting(32.0, 1, landing="mirror"), 300_000
 
@@ -146,6 +147,32 @@ def test_a_vote_that_all_must_hear_brings_one_plain_sum():
 
     trainers = run([0, 1], Calling, 30)
     assert len(mirrored_steps(trainers[0])) == 29 and not any(it.wrong for it in trainers)
+
+
+@pytest.mark.parametrize("loser", [0, 1])
+def test_a_plain_sum_is_sent_again_unharmed_by_the_mirrored_step_after_it(monkeypatch, loser):
+    deaf, on_frame = [], Arrivals.on_frame
+
+    class Calling(Alternating):
+        async def accumulate(self, step, configuration, ready):
+            own = await super().accumulate(step, configuration, ready)
+            if step == 4 and self.rank != loser:
+                ready(2)
+                while not deaf:
+                    await asyncio.sleep(0)
+                asyncio.get_running_loop().call_later(0.02, deaf[0]._fail, "the test says so")
+            return msgspec.structs.replace(own, needs_all=step == 2)
+
+    def losing(arrivals, peer, stamp, label, payload):
+        if (arrivals._seat.rank, stamp.step) == (loser, 3):
+            deaf.append(arrivals._seat.mesh.links[peer].connection)
+            if deaf[-1] is deaf[0]:
+                return
+        on_frame(arrivals, peer, stamp, label, payload)
+
+    monkeypatch.setattr(Arrivals, "on_frame", losing)
+    for trainer in run([0, 1], Calling, 5):
+        assert mirrored_steps(trainer) == [1, 2, 4, 5] and not trainer.wrong
 
 
 def test_a_pod_with_other_weights_applies_no_further_step():

@@ -16,6 +16,7 @@ class Parcels:
     def __init__(self, exchange: Exchange, plan: Plan, rank: int, step: int) -> None:
         self._exchange, self._plan, self._pod = exchange, plan, plan.pod_of[rank]
         self._crossing = Crossing(plan, rank, step)
+        self.copy_own, self.close = self._crossing.copy_own, self._crossing.clear
         self._awaited: dict[tuple[Stamp, Label], list[asyncio.Future[Parcel]]] = {}
         # Some step of this generation has waited for parcels.
         self.in_use = False
@@ -45,9 +46,6 @@ class Parcels:
 
     def relink(self, peer: int) -> None:
         self._send(self._crossing.relink(peer))
-
-    def close(self) -> None:
-        self._crossing.clear()
 
     def has_all(self, stamp: Stamp, kind: Kind) -> bool:
         labels = _labels(kind, self._plan.shards, *self._plan.pods)

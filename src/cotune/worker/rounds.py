@@ -513,6 +513,8 @@ class Rounds:
             self.exchange.commit()
         else:  # A skipped step must leave the codecs' residuals as they were.
             self.exchange.abort()
+        if self.trip and commit.orders.mirrors:  # Its sum waits for no pod, and overwrites them.
+            self.parcels.copy_own()
         self._spec = self._ballot = self.trip = None
         self.troubled = False
         lag = (self.mirror.window + 1) * (self.mirrors and self.mirror.leads)

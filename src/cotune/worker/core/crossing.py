@@ -70,6 +70,11 @@ class Crossing:
     def get(self, stamp: Stamp, label: Label) -> Parcel | None:
         return self._held.get((stamp, label))
 
+    def copy_own(self) -> None:
+        """Those that this worker has sent may be views of its gradient."""
+        own = (it for it in self._held.values() if it.label.origin == self._rank)
+        self._held |= {it[:2]: it._replace(payload=bytes(it.payload)) for it in own}
+
     def clear(self) -> None:
         self._held, self._delayed = {}, []
 
