@@ -49,6 +49,33 @@ with a stock step after each, on a busy machine (live training, one run).
 The rest is spread over the copy and the hashes of the weights, the gradient's flat copy, its hash and the round. Seeding and restoring three generators took 151 µs, a third of it for NumPy to give
 its state. That is now read only if it has changed, and the whole takes 75 µs.
 
+### Passes over memory
+
+On pods of 1+1, with two passes, a step reads the model's size nine or ten times besides the update. These are processor times in one job of `flow-policy`, which has 7.7 MB.
+
+| pass | ms | needed for |
+| --- | --- | --- |
+| a copy of the weights | 1.1 | taking back a pass's write |
+| two hashes of the weights | 1.3 | seeing that write, and the vote |
+| each pass's gradient into the flat sum | 2.4 | the sum; stock PyTorch makes only the second |
+| the pod's sum, its hash, and its copy into the result | 3.1 | the comparison, and a pod that differs |
+| the sum's norm | 0.7 | clipping |
+| a copy of the sum, in every other step | 0.4 | nothing |
+
+The last is gone. A summed step's gradient and sum change places, and only one of the two arrays can be lent as `.grad` uncopied. Mirrored steps now leave the sum in that one.
+
+Old and new took turns of six steps in one job, on a busy machine. Each figure is the mean saving in the calls concerned, in milliseconds, over 20 to 40 steps of each (one run).
+Whole steps varied by 2 to 5 ms between turns, so none of this showed in them.
+
+| change | `ratings` | `lstm-words` | `flow-policy` | `next-item` | outcome |
+| --- | --- | --- | --- | --- | --- |
+| the sum stays in the array that can be lent | 0.6 | 0.8 | 0.5 | 0.2 | Kept. `ssm-audio`, of 1.3 MB, gains nothing. |
+| add straight into the result, and copy it only in the lead's pod: a follower | 1.3 | 1.4 | 1.1 | 0.5 | Not kept, for the next row. |
+| the same, on the lead | -0.6 | -0.6 | 0.4 | 0.0 | The lead sets the pace. |
+| a follower adds up in the result, and the lead is as before | -0.2 | 0.1 | -0.1 | 0.2 | Not kept. The result is still passed over twice. |
+| copy the weights past the cache, into new memory, on the lead | -0.2 | | 0.0 | | Not kept. |
+| the same, into the last step's memory | 0.5 | | 0.4 | | Not kept. A held copy can outlast the next one, or be given other memory. |
+
 ## Who needs the keyword
 
 Every script does. The contract has always let a step give a worker any number of micro-batches. But that was rare, so a script that counts them seems to work.

@@ -4,8 +4,7 @@ A rank's micro-batches are its *place*. Every pod must get the same bits from a 
 draw numbers that follow from the job's seed, and see only what that place has written to the model.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain
 from math import sqrt
@@ -158,18 +157,13 @@ class Mirror:
         new.swap_attributes()
         self._buffers.write(new.buffers)
 
-    @contextmanager
-    def _showing(self, place: int) -> Iterator[None]:
-        self._show(place)
-        yield
-        self._show(self._rank)
-
     def offer_buffers(self) -> Offered:
         """Those of the first place, as in any step. The script still sees its own rank's."""
         first, offered = min(self._passed, default=self._rank), None
         if first != self._rank and self._buffers.has_some:
-            with self._showing(first):
-                offered = self._buffers.offer_changes()
+            self._show(first)
+            offered = self._buffers.offer_changes()
+            self._show(self._rank)
         own = self._buffers.offer_changes()
         if self.is_on and self._buffers.too_large():
             self.refuse("its passes change buffers that are too large to share")
@@ -188,9 +182,8 @@ class Mirror:
 
     def take_back(self) -> None:
         """What this rank's passes have assigned, as they will come again."""
-        own = self._places[self._rank]
-        own.swap_attributes()
-        own.attributes.clear()
+        self._places[self._rank].swap_attributes()
+        self._places[self._rank].attributes.clear()
 
     def refuse(self, why: str) -> None:
         self.refusal, self.objects = why, True

@@ -206,8 +206,10 @@ class PostingTrainer(Hooks):
     async def apply(self, commit: Commit) -> Applied:
         ranks = commit.ranks or self._assignment.participants
         commit, self._is_matched = without_digests(commit, len(ranks))
-        applied = await self._apply(commit)
-        self._learner.gradients.alternate()
+        applied, gradients = await self._apply(commit), self._learner.gradients
+        # No mirrored gradient is sent again, and a sum that stays in the segment is lent uncopied.
+        if not (self._assignment.mirrors and gradients.summed is gradients.bf16.whole):
+            gradients.alternate()
         self._learner.replica.pod = None
         return self._unless_outlier(applied)
 
