@@ -208,5 +208,7 @@ def test_pods_that_would_add_in_other_orders_do_not_mirror():
 
 def test_a_controller_of_0_5_1_is_offered_no_mirrored_setting():
     spec = pinned()
-    assert b'mirror"' not in msgspec.json.encode(spec.for_0_5_1())
+    landing = b',"mirror",'
+    assert landing in msgspec.json.encode(spec)
+    assert landing not in msgspec.json.encode(spec.for_0_5_1())
     assert spec.permits(spec.for_0_5_1().default, None) and not spec.permits(Setting(16, 1), None)

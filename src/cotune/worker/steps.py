@@ -358,8 +358,9 @@ class Generation:
         rounds.exchange.scale_residuals(applied.residual_share)
         if self._lead:
             step_s = self._clock() - began
+            voted = rounds.mirror.followed if rounds.mirrors else math.inf
             self._lead.applied(
-                configuration.setting, step_s, step_s - step.busy_s, applied, step.vote
+                configuration.setting, step_s, step_s - step.busy_s, applied, step.vote, voted
             )
         return verdict
 

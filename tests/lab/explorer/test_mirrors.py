@@ -5,9 +5,10 @@ from collections import Counter
 import pytest
 
 from cotune.core.configuration import Setting
-from cotune.history.events import Regrouped, RoundApplied, StepMeasured
+from cotune.history.events import EntrySaved, Regrouped, RoundApplied, StepMeasured
 from cotune.worker.core import mirror
 from rigs.explorer import broken, cluster
+from rigs.explorer.network import CONTROLLER
 from rigs.explorer.schedule import Faults, explore, judge
 from rigs.explorer.world import World
 
@@ -99,6 +100,36 @@ def test_the_lead_stops_at_the_end_of_its_window(mirroring):
     assert world.run() and judge(world) == []
     assert mirror.MOST_AHEAD <= lag_at(world, 7) <= mirror.MOST_AHEAD + 1
     assert max(it.measurement.parts.spine_s for it in world.of(StepMeasured)) > 2
+
+
+def test_no_version_is_saved_until_every_pod_has_run_under_the_one_before(mirroring):
+    world = mirroring([0, 1], steps=200)
+    world.slowness[1] = 2
+    assert world.run() and judge(world) == [] and lag_at(world, 5) > 3
+    follower = [it for it in world.of(RoundApplied) if it.rank == 1]
+    changes = [it for it in world.of(EntrySaved) if it.entry.kind == "change"]
+    assert len(changes) > 3
+    for each in changes:
+        # It applies the step that it has voted for at once, as the lead's commit is there.
+        ran = max(it.stamp.version for it in follower if it.at < each.at + 0.05)
+        assert ran == each.entry.configuration.version - 1
+
+
+@pytest.mark.parametrize("rejects", [False, True])
+def test_the_leads_pod_saves_its_steps_after_the_other_has_saved_fewer(mirroring, rejects):
+    world = mirroring([0, 0, 1, 1])
+
+    def unheard(*ends):
+        return CONTROLLER in ends and not {0, 1}.isdisjoint(ends)
+
+    for blocks in world.between({0, 1}, {2, 3}), world.between({2, 3}, {0, 1}), unheard:
+        world.at(4, world.network.cut, blocks, rejects and blocks is not unheard)
+        world.at(14 if blocks is unheard else 44, world.network.heal, blocks)
+    world.at(6, Faults(world).pre_empt_all)
+    assert world.run() and judge(world) == []
+    saved = [it.checkpoint for it in world.cluster.entries if it.kind == "checkpoint"]
+    behind, ahead = (world.workers[rank].model.applied[1] for rank in (3, 0))
+    assert [it.step for it in saved[:2]] == [behind, ahead] and ahead > behind + 1
 
 
 def test_a_job_offers_no_mirrored_setting_while_a_replica_runs_0_5_1(monkeypatch):

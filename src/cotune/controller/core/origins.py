@@ -101,7 +101,9 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
         return claim
     doors, spec = job.latest.doors, job.latest.spec
     # A generation that had none of this group may have taken steps that no leader has heard of.
-    has_missed_it = request.live and request.live[0] < job.generation
+    last = job.checkpoint
+    only_saved = last and last.since and last.generation == job.generation
+    has_missed_it = request.live and request.live[0] < job.generation and not only_saved
     is_level = front[1] <= reach and not (has_missed_it and set(doors).isdisjoint(request.doors))
     if request.live and is_level:
         return None

@@ -288,6 +288,10 @@ class Lead:
             if reason := self.superseded(self._left, self._launch):
                 return self._stop(reason)
             is_void = entry.configuration.generation <= max(self._outlived, self._unbeaten)
+            # The other side of a cut has only saved an earlier step of this group's generation.
+            if request.only_saves and (live := request.live) and (saved := entry.checkpoint):
+                is_its_own = saved.generation == entry.configuration.generation
+                is_void |= is_its_own and saved.since == live[0] and saved.step < live[1]
             if now >= self._overrules_at or self._token in self._tokens or is_void:
                 self._request = replace(request, after=entry.configuration.generation)
         return []
@@ -366,7 +370,9 @@ class Lead:
             self._snapshots.risky_step = step
         return in_force
 
-    def committed(self, now: float, measurement: Measurement) -> list[Work]:
+    def committed(self, now: float, measurement: Measurement, voted: float = inf) -> list[Work]:
+        """A version counts as run only once all pods have `voted` for its first step."""
+        assert self._in_force
         self._backlog.add(now, measurement)
         self._standstill = None
         self._holds = measurement.generation, measurement.step
@@ -374,6 +380,7 @@ class Lead:
         snapshots.committed_step = measurement.step
         snapshots.unproven = measurement.signals.unproven
         urgent = measurement.version > self._committed_version
+        urgent &= voted >= self._in_force.effective_step
         if urgent:
             self._committed_version = measurement.version
         snapshots.in_doubt = is_in_doubt(

@@ -291,6 +291,7 @@ class JobLead:
         update_s: float,
         applied: Applied,
         vote: Ready | None,
+        voted: float,
     ) -> None:
         """The lead has applied the step that was decided last. A streamed one brings a `vote`."""
         self._vote = vote or self._vote
@@ -343,7 +344,7 @@ class JobLead:
             _log.warning("%s", hint)
         if follows(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
-        self._perform(self._lead.committed(now, measurement))
+        self._perform(self._lead.committed(now, measurement, voted))
         if not self._roster.running:
             return
         self._share_setback(measurement)
