@@ -64,6 +64,25 @@ def test_a_new_launch_may_pass_over_holders_only_after_eight_seconds(seconds, is
     assert any(work.no_step_done_again(job)) != is_excused
 
 
+@pytest.mark.parametrize(
+    ("first_by", "alone", "is_excused"), [((0, 1), 17, True), ((0, 1), 18, False), ((0,), 5, False)]
+)
+def test_only_a_pod_that_ran_ahead_of_its_mirror_may_lose_a_few_steps(first_by, alone, is_excused):
+    def step(number, at, ranks):
+        for rank in ranks:
+            facts = {"job": "a", "rank": rank, "process": rank, "step": number, "at": at}
+            facts |= {"setting": [32, 1, "mirror"], "began": at}
+            yield facts | {"kind": "sent", "before": "", "samples": [0], "loss": at + rank}
+            yield facts | {"kind": "got", "outcome": "applied", "loss": at + ranks[0], "count": 1}
+
+    events = [{"kind": "start", "job": "a", "rank": it, "process": it, "at": 1} for it in (0, 1)]
+    events += [{"kind": "fault", "action": "cut", "at": 10, "seconds": 30, "host": PODS[0]}]
+    events += [*step(0, 2, (0, 1)), *step(1, 10, first_by), *step(2, 20, [1])]
+    events += [it for n in range(1, 1 + alone) for it in step(1 + n, 10 + n / 10, [0])]
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+    assert any(work.no_step_done_again(job)) != is_excused
+
+
 @pytest.mark.parametrize(("signalled_at", "is_excused"), [(0, False), (11, True), (15, False)])
 def test_a_cut_excuses_a_job_with_state_only_beside_a_signal(signalled_at, is_excused):
     *parted, _ = step_from("first", 1, 10, "last")

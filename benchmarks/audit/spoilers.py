@@ -50,8 +50,10 @@ def right_sum_in_shared_memory(record):
 
 def left_out_values_arrive(record):
     """No coded sum moves these weights."""
-    for each in _job(record, "coded").explained_rounds:
-        each.got["latest_corner"] = each.sends[0]["shown_corner"]
+    for plan in JOBS:
+        for each in JobRecord(record, plan).explained_rounds:
+            if not each.streams and each.got["setting"][0] < 16:
+                each.got["latest_corner"] = each.sends[0]["shown_corner"]
 
 
 def each_sample_once(record):
@@ -136,13 +138,17 @@ def no_step_done_again(record):
         event["step"] -= 3 * (event["step"] // 10)
 
 
-def one_side_goes_on(record):
+def one_side_goes_on(record, job="exact"):
     """Other processes train from other weights meanwhile."""
-    for event in record.of("launch", "start", "restore", "sent", "got", job="exact"):
+    for event in record.of("launch", "start", "restore", "sent", "got", job=job):
         twin = event | {"process": -event["process"]}
         if event.get("loss"):
             twin |= {"loss": 2 * event["loss"], "before": "other"}
         record.add(twin)
+
+
+def one_side_goes_on_mirrored(record):
+    one_side_goes_on(record, "mirrored")
 
 
 def no_harm_by_default(record):
@@ -152,6 +158,11 @@ def no_harm_by_default(record):
 def no_harm_by_default_streamed(record):
     for entry in _entries(record, "twice"):
         entry["configuration"] |= {"setting": [0.25, 1, 1, "split"], "warrant": "evidence"}
+
+
+def no_harm_by_default_mirrored(record):
+    for entry in _entries(record, "exact"):
+        entry["configuration"]["setting"] = [32.0, 1, 1, "mirror"]
 
 
 def no_harm_by_default_pinned(record):
@@ -166,11 +177,12 @@ def revoked_ticket_stops(record):
 
 def saved_settings_only(record):
     """A switch lands one step early, on every worker alike."""
-    sends = record.of("sent", job="wide")
-    switch = next(sent for sent in sends if sent["setting"] != sends[0]["setting"])
-    for sent in sends:
-        if sent["step"] == switch["step"] - 1:
-            sent["setting"] = switch["setting"]
+    for plan in JOBS:
+        sends = record.of("sent", job=plan.name)
+        switch = next((it for it in sends if it["setting"] != sends[0]["setting"]), None)
+        for sent in sends if switch else ():
+            if sent["step"] == switch["step"] - 1:
+                sent["setting"] = switch["setting"]
 
 
 def saved_settings_only_streamed(record):
@@ -179,7 +191,7 @@ def saved_settings_only_streamed(record):
 
 
 def no_version_skipped(record):
-    for entry in _entries(record, "wide"):
+    for entry in (entry for plan in JOBS for entry in _entries(record, plan.name)):
         if entry["configuration"]["version"] == 2:
             entry["configuration"]["setting"] = [32.0, 3]
 

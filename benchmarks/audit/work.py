@@ -155,10 +155,7 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
     if is_gone and last.step == following.step:
         return "one step's holders lost"  # W11, W12.
-    ahead = [it for it in job.explained_rounds if following.step < it.step <= last.step]
-    ahead = [it for it in ahead if it.began <= last.began and it.got["at"] > since - _AHEAD_S]
-    is_lone = all(it.got["setting"][2] == "mirror" and len(it.by_pod) == 1 for it in ahead)
-    if is_gone and is_lone and len(ahead) == last.step - following.step <= _MOST_AHEAD:
+    if is_gone and _ran_ahead(job, last, following):
         return "a pod that was ahead of its mirrors was lost"  # W11.
     awaited_s = _holders_awaited_s(job, last, following)
     if all(job.was_silent(sent, gone, healed_after, awaited_s) for sent in alive):
@@ -174,6 +171,18 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         if new.undoes and since < new.seen and new.absent < until:
             return "trial undone"  # W25: it goes back to a copy or its checkpoint.
     return None
+
+
+def _ran_ahead(job: JobRecord, last: Round, following: Round) -> bool:
+    """One pod went on alone, in the very generation in which another had mirrored it."""
+    recent = (it for it in job.explained_rounds if 0 <= last.began - it.began < _AHEAD_S)
+    rounds = {it.step: it for it in recent if it.got["setting"][2] == "mirror"}
+    shared, *lone = (rounds.get(step) for step in range(following.step - 1, last.step + 1))
+    if not (shared and shared.mirrors and all(lone) and len(lone) <= 1 + _MOST_AHEAD):
+        return False
+    begun = (it for it in job.entries if it.kind == "generation")
+    is_unbroken = not any(shared.got["at"] < it.absent and it.seen < last.began for it in begun)
+    return is_unbroken and all(len(it.by_pod) == 1 for it in lone[1:])
 
 
 def _holders_awaited_s(job: JobRecord, last: Round, following: Round) -> float:
@@ -210,7 +219,11 @@ def one_side_goes_on(job: JobRecord):
         offered[process_of(sent)].add((sent["step"], sent["before"]))
     for life in job.lives:
         if rounds and len(done := life.done) > 1:
-            since, until = done[0][1]["at"] + CLOCKS_AGREE_S, done[-1][0]["began"] - CLOCKS_AGREE_S
+            sent, got = done[-1]
+            # A pod that follows takes a mirrored step late, and it dates from when the lead's did.
+            led = (it.began for it in job.rounds_at[got["step"]] if it.mirrors and got in it.gots)
+            until = min([sent["began"], *led]) - CLOCKS_AGREE_S
+            since = done[0][1]["at"] + CLOCKS_AGREE_S
             own = offered[process_of(life.restore)]
             beside = [
                 each.got

@@ -37,7 +37,6 @@ from cotune.history.events import (
 )
 from cotune.worker import run_worker
 from cotune.worker.core.life import Machine
-from cotune.worker.core.mirror import MOST_AHEAD
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
@@ -59,6 +58,8 @@ CAPACITY = 1e8
 UNKNOWN_POD = 99
 POD_AWAITED_S, HOLDER_AWAITED_S, OWN_HOLDER_AWAITED_S = 60.0, 8.0, 120.0
 UNEXPLAINED_S, HANG_FOUND_S = 40.0, 20.0
+# The mirrored steps that a lead's pod may have taken alone.
+MOST_AHEAD = 16
 HARMLESS = {"slow_down", "slow_store", "evaluate"}
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -439,8 +440,9 @@ class World:
             return
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
-            # W11: one step may be done again, and the mirrored ones that one pod took alone.
-            redone = REDONE_STEPS + (self._led_alone(worker) if held else 0)
+            # W11: one step may be done again, and those that a mirroring pod took while unheard.
+            is_unheard = held and worker.silences.have_lasted(0)
+            redone = REDONE_STEPS + (self._led_alone(worker) if is_unheard else 0)
             is_ahead = held and held[1] >= begun.effective_step + redone
             if not (held and is_ahead and worker.model.has_stepped) or self.may_not_save(held):
                 continue
@@ -454,7 +456,7 @@ class World:
         others = (it.model.applied for it in self.workers if self.pods[it.rank] != pod)
         _, theirs = max((it for it in others if it and it[0] == generation), default=(0, step))
         lone = worker.model.commits[::-1][: min(max(step - theirs - 1, 0), MOST_AHEAD)]
-        return len(list(takewhile(lambda commit: commit.ranks, lone)))
+        return len(list(takewhile(lambda commit: worker.rank in commit.ranks, lone)))
 
     def _holder_awaited_s(self, held: Position, first: int, silent_at: float) -> float:
         """W24: 120 s of silence within one launch, and in a new one as long as the steps took.
