@@ -124,6 +124,33 @@ It also ran the [stock scripts](bugs-or-limits.md#what-stock-does) again, with t
 But a hook that raises on such a list at every relaunch **stays a bug**, as stock leaves that hook out and goes on.
 A changed `lr` with an old checkpoint is a limit: stock's `LambdaLR` and `MultiplicativeLR` both followed a changed function in silence.
 
+## Mirrored and rested steps
+
+A model that wrote none of these read them. The repairs that it made have had no further reader.
+
+| change | verdict |
+| --- | --- |
+| a version counted as run once the lead's pod had committed under it | **It narrowed the brief, and is undone.** Further versions were saved before another pod had run the last, so that pod skipped them if the lead's was lost. Nor had it proved a cut in its rate. The lead now reports a version once all pods have voted under it. No step waits for that |
+| a signal during a cut left the lead's last steps only in a stash | **It narrowed the manual, and is fixed.** The side that holds later steps may now save them after the other side's save. Of 240 simulated cuts with a signal, 40 left only a stash, 8 of them in summed steps. None does now |
+| up to 16 more steps are done again | **Weaker, and kept.** The brief asks only for the acknowledged checkpoint, and only a job that asks to mirror is affected. To keep those steps, each loss of the lead's pod would have to cost a wait of 120 s |
+| the explorer's allowance for those | It was too wide, as it also excused a pod that the controller could hear, and took its bound from the code that it judges. Neither is so now |
+| the audit's allowance for those | It was too wide, as it excused any pod that ran by itself at a mirrored setting. Another pod must now have mirrored it in the same generation |
+| the audit tells streaming by the landing's name | **It had gained an excuse:** a job that mirrored or rested unasked passed `no_harm_by_default`. That is a breach again, and has a spoiler |
+| the audit's `one_side_goes_on` | It took a pod that only lagged for a second side. A mirrored step now dates from when the lead's pod began it, and a new spoiler shows that a true second side is still caught. It has no allowance for the 16 steps, so **the audit can fail on that limit** |
+| three spoilers that were not caught | Each needed one named job to switch or to sum coarsely. They now edit every job that did |
+| seed 123 has 900 s in place of 600 | **A limit was raised for a failing seed.** One lane has all 14 places, which a random policy keeps and a tuner would leave. Seed 2705 is alike. The campaigns keep 600 s |
+| `_two_sides`, for ranks that rested | No wider than the manual: it holds only once every rank that computed is dead. Four seeds still fail it, and stay [a known bug](rest.md#what-the-explorer-still-finds). Waiting for a pod that still reports cured none, and was removed |
+| `_evictions`, for ranks that rested | As strict. The later step of the ranks that stayed awake is judged in its place |
+| a busy script's snapshot, herding's moves, the switches' count, the replay's check vector | As strict, or stricter |
+
+**Eight of the explorer's 1,500 schedules** with `--mirrors` from seed 2000 still fail, where nine did. Four of them have one pod, and so mirror nothing. Six leave a step only in a stash, after several faults within a grace or a very slow upload.
+In 2769 a paused lead woke and began a generation behind the others, and the next one had their steps. The last is 2705. Those of 0.5.1 failed in [like ways](the-explorers-excuses.md#from-seed-7300000).
+
+The audit was also run with eight other jobs, for 150 s on five busy cores. They mirrored on even and uneven pods, with `state`, with one pod's sums rarely or always off, rested, or switched between all kinds.
+Seed 7101, before these repairs, had 4,289 rounds and 90 faults. Seed 7102, after them, had 1,542 and 85. Neither had a mixed round, a wrong sum, an unsaved setting, a wrong checkpoint or a rate over its grant, though no grant was nearly used up.
+Both failed the judge. Each had an empty round at the end of mirroring, which the judge knows only after a divergence, and a pod that lagged. The second also did one summed step again, and 11 that a cut-off lead's pod had taken alone.
+With real pods of one and three threads, all ranks had equal weights after each step, within 2e-8 of plain PyTorch's at the end, and mirroring ended three steps after the threads began to differ.
+
 ## Earlier bugs' scripts
 
 Only those near each change were run, and not on the last build. These no longer exit 0 as they are:

@@ -64,5 +64,6 @@ for one step after a snapshot, as all pods' weights must vouch for that.
 | `benchmarks/switches.py --mirrors --switches 150 --failovers 2`, at 256 workers | 471 steps and 4 mismatches, with no mixed round or wrong sum. With `--build hashes_unchecked`, `cotune check` found the first mismatch. |
 | `benchmarks.audit run --seed 6202 --seconds 200`, on five cores | No breach in 4,090 rounds, 756 of them at the mirrored pin, and both edits of that job's record were caught. The run **failed,** as three edits of other jobs' records found too little to spoil. |
 
-A cut between the pods, and then a signal, can leave the lead's last steps only in its stash while the other pod saves its own. Summed steps
+A cut between the pods, and then a signal, could leave the lead's last steps only in its stash while the other pod saves its own. Summed steps
 have [the same gap](bugs/one-pod-can-apply-a-last-step-alone.md), but only within a round trip of a step's end. A mirroring lead is ahead at most cuts.
+[A second reading](checks-changed-in-0.6.md#mirrored-and-rested-steps) closed that gap, and traced the failures above.
