@@ -139,7 +139,7 @@ A model that wrote none of these read them. The repairs that it made have had no
 | the audit's `one_side_goes_on` | It took a pod that only lagged for a second side. A mirrored step now dates from when the lead's pod began it, and a new spoiler shows that a true second side is still caught. It has no allowance for the 16 steps, so **the audit can fail on that limit** |
 | three spoilers that were not caught | Each needed one named job to switch or to sum coarsely. They now edit every job that did |
 | seed 123 has 900 s in place of 600 | **A limit was raised for a failing seed.** One lane has all 14 places, which a random policy keeps and a tuner would leave. Seed 2705 is alike. The campaigns keep 600 s |
-| `_two_sides`, for ranks that rested | No wider than the manual: it holds only once every rank that computed is dead. Four seeds still fail it, and stay [a known bug](rest.md#what-the-explorer-still-finds). Waiting for a pod that still reports cured none, and was removed |
+| `_two_sides`, for ranks that rested | No wider than the manual: it holds only once every rank that computed is dead. Four seeds still fail it, and stay [a known bug](rest.md#what-the-explorer-still-finds). Waiting for a pod that still reports did not cure 2535, and was removed |
 | `_evictions`, for ranks that rested | As strict. The later step of the ranks that stayed awake is judged in its place |
 | a busy script's snapshot, herding's moves, the switches' count, the replay's check vector | As strict, or stricter |
 
