@@ -320,3 +320,70 @@ Hooks see what they would under the stock trainer, but for the following.
 - Some random numbers are others than under the stock trainer, though as good. Under Hugging Face that is so with a streamed dataset, and where a sampler, or a dataset or collator with
   no loader process, draws from a global generator: `group_by_length`, say, or masking. Under Lightning it is so for a hook before the first batch.
 - What Lightning's `on_train_epoch_start` tells the dataset counts in every epoch. The stock trainer opens the loader before that hook in the first epoch of each launch, and so [may miss it there](bugs/lightnings-relaunch-told-the-data-too-little.md).
+- Only Hugging Face's `report_to` and Lightning's `logger` get cotune's metrics. Other callbacks, and `log_history`, see nothing new.
+
+### The trainers' rarer refusals
+
+These are beside [the manual's](../docs/trainers.md#what-is-refused).
+
+- Both refuse more workers than the trainer knows of. A hook that changes the recipe is an error before the next step.
+- Under Hugging Face, `should_epoch_stop` between micro-batches is refused. So is a subclass's own `num_items_in_batch`, if it calls `accelerator.gather` but is not the sum of that: return that sum.
+- Under Lightning, `backward`, `optimizer_step` and `optimizer_zero_grad` may not be overridden in a strategy or plugin either. A strategy may not set DDP's `init_sync`, `process_group`, `device_mesh` or `mixed_precision`. A -1 from `on_train_batch_start`, or a batch that is `None`, is an error when it comes.
+
+## Under Accelerate
+
+The checkpoint also holds the modules' modes, the random generators and the places of the prepared loaders. A script that does not call `resume()` is warned at its first launch. When its relaunch is refused the checkpoint stays, and further objects may then be registered, after the others.
+
+- An epoch of 100 batches is `islice(loader, 100 - first)`. Only the training loader's end cuts a step short.
+- A prepared loader that is read beside the training one, as by `zip`, goes on by itself.
+- A script sees each batch once. Each worker keeps its gradient until the next step, and sends it again if this one is aborted.
+- After a resize in mid-epoch, the rest of that epoch is filled for the new number of workers, or cut short with `drop_last`.
+- Random numbers differ from stock's if the dataset draws from a global generator with no loader process.
+- A relaunch does not ask for `after_break` if the last epoch that was cut short ended at the same batch.
+- An adapter may be merged before `end_training()`.
+
+| the folder given to `load_state` is | the job |
+| --- | --- |
+| of its checkpoint's step, or later | goes on from the folder |
+| earlier, and the count is in a registered object | loads its checkpoint, with that count. It is refused if the script then skips no batch, or as many as the folder would, since that could be another epoch |
+| earlier, and the count is taken from its name | is refused. In mid-epoch it first saves its checkpoint as a folder to resume from: `step_37` beside `step_30` |
+| written by stock, and the job is new | begins with its state, and counts from 0 |
+
+| also refused | instead |
+| --- | --- |
+| training on after preparing a copy that only evaluates, in the loop | leave it unprepared |
+| two trainings in one script | give each a launch of its own |
+| a resize that splits a second loader's batch, or changes its shuffle | resize once its reading has ended |
+| another global batch, with a scheduler that is stepped for each micro-batch and keeps its length | fit its length to the new number of steps |
+| stepping for each micro-batch with no `accumulate` block | |
+| `sync_with_dataloader=False` if a step would span two epochs, or a `break` before an epoch's first update | |
+
+## Restores and revocation
+
+After a restore, the leader takes up the store's copy of a job's record before it launches, exports, forks or collects that job, even one that the backup never knew. If a wrong backup of 0.3.0 or earlier is restored, no checkpoint is deleted, so the right one can still be.
+
+A `cancel` is filed in the store too. While that is away the job still stops, but the command fails, as a restore could undo it. `delete` needs the store only for a job that has not run since a restore.
+
+The store can hold a later step than any record if the leader could not reach it when the job last saved, or if 0.2.0 or earlier wrote the checkpoints. `export` and `fork` say that such a snapshot may never have been acknowledged, and only `cotune delete` removes it.
+
+A store node deletes for a ticket only on a fresh word that it is not revoked: from most replicas, or from store nodes in every pod with at most one silent. A put at the S3 port needs that word too. A node that was cut off still takes a worker's uploads, as it must take a signal's save. The store keeps each revocation, and a replica on an empty disk honours no ticket until the store or another replica has told it.
+
+`rotate` is refused unless every node's host says that the node has stopped. It learns of added store nodes from its own host's disks. A `cotune ticket` that fails or is cut short can always be repeated.
+
+## Replicas and upgrades
+
+The ledger has a checksum, and a copy that fails it gives way to the others. A lost machine's name may stop resolving. If a replaced machine comes back, its nodes stay out and log `replaced`. An override holds until the node answers again, and until then no wait or majority counts that node.
+
+A node that has run before starts on a full disk and waits for room, but a new one ends with an error. If the freshest replica has no room to restart the ledger, make room or override it. One whose disk takes no write counts as missing.
+
+A release refuses nodes and workers that are too old by name, and store nodes delete nothing for an older leader. From 0.4.0 or earlier, the store nodes first work out whether the checkpoints will fit on two of them. Forks still take no room if the file system has hard links, but each checkpoint of a mostly frozen model now takes its full size. So that the earlier release can be started again, upgraded replicas do not lead until the move has begun, or no store node has answered for their first 30 s.
+
+## Workers that join
+
+A worker that brings the job onto a link with a `fleet_cap` joins once other jobs have made room there, and that room is free again when it leaves. When a worker is given back, the job stands still until it has saved its last step. `torchrun --nnodes MIN:MAX` relaunches 30 s after a needed node has left. A resting rank counts towards the quorum, and costs no step if it is lost.
+
+A rank that has missed steps takes the `shared` objects from another. A replacement gets new generators unless the checkpoint is of the job's last step, but those that were alike on all ranks stay so. A killed worker of a sharded job costs its whole pod's generators. If a job goes back before its first checkpoint, any rank that began it gives the opening weights again. Once the others would be a quorum, it takes that checkpoint at once.
+
+A relaunch reads `waiting-for-copy` until the earlier workers stop or are found gone, or for at most 13.5 s after they were last heard. A launch that fails before its first step leaves the job's outcome as it was. A job reads `stalled` after no step for 10 s and three steps' time, and `out-of-reach` once its lead has been silent for 15 s or has closed its connection with no goodbye.
+
+Under Kubernetes, the example Job fails once a rank has failed over 20 times, not counting evictions and SIGTERM. The Slurm script waits out any `GraceTime`, as Slurm 22.05 would not requeue a job that ends sooner.

@@ -416,3 +416,57 @@ On a cluster, two measures shorten a small model's steps. Neither changes a resu
 - A worker whose gradient is under 32 MB has glibc keep up to 62 MB of freed memory, unless you have set glibc's own limits.
 - After 32 steps, a worker with under 1 GiB of heap moves it into huge pages, which holds training up for about a third of a second. It leaves out memory that forked loaders share.
   That needs Linux 6.1 with transparent huge pages set to `madvise`. `prctl(PR_SET_THP_DISABLE)` prevents it.
+
+## A shared update
+
+AdamW, Adam, SGD, RMSprop, Adagrad and Adamax get a quicker step at any size, on a worker with one thread and an x86 processor with AVX2. That step is first tried beside PyTorch's, and serves only if it gives the same bits. PyTorch's profiler then shows no `Optimizer.step`.
+
+Every machine has all shards, so a lost worker or machine loses no step. What one rank writes is not seen by the others, and a forked child gets a snapshot. Before each step the workers compare their rates and whatever a script may have written, and each steps the whole model if any of that differs. Assigning to a parameter's `.data` costs each step a copy and a hash of the model. Without huge pages, which need Linux 6.1, a step takes about 0.1 s more for each 100M values. A worker that joins a running job may need 4 copies until its first step.
+
+A worker that shares nothing also copies trained weights of under 16 MiB for each summed step. Below 16 bits it holds 2/n more copies in a pod of n, and one more in the bold form. After a step that took over a quarter of the grace, the job takes a snapshot by itself, unless that would copy over 80 million weights. While the job streams, a snapshot needs two more copies of the weights. An aborted step cannot be taken back if it registered a buffer, or was the first to write to over 4 million trained values.
+
+## Data and buffers
+
+A resume compares a sampler's indices, or a stream's first batch, with the checkpoint's. Between epochs it reads the last epoch again for that, unless the workers or the batch size have changed. It is refused if the script had set a number in a sampler or stream with no state, or if a wrapper had left a loader with `persistent_workers` unfinished. An order that changes with the batch size or the workers is refused in mid-epoch at another size. Hugging Face's streams are read again even inside a loader with a state. To confirm that all workers hold the same data, the job compares up to 32 samples.
+
+The job copies the arrays of a stream that might refill them, and keeps each batch until its step commits, so a process that stays in the job never reads its epoch again.
+
+An evaluation between steps gets rank 0's buffers, except where the script has written to one since the step. A buffer that is added in training is shared too. If it is not persistent, a resume brings it back only if a later step has updated it. A buffer that a skipped step has registered and spoiled is removed, so that its module registers it anew.
+
+While a job streams, a byte rounds each step's change of a running mean or variance by up to an eighth. Other buffers cross whole, as do those two after the script has written to them. At most 16 workers of a pod code, and each machine lands every piece.
+
+## Where checkpoints go
+
+| a pod's store nodes | its workers |
+| --- | --- |
+| two or more | all upload, each its own shards, inside the pod |
+| one | upload only if none of the job's pods has two. Then its gateways do, inside the pod while that node serves |
+| none | upload on the same condition, over the spine. One gateway downloads for the pod |
+
+Where each pod gives its own nodes a copy, a header crosses, and any shard of under 1 MiB. A pod that lacks a shard fetches it once. The third copy stays in a pod that has one already, and gives way when a disk is five-sixths full. A node keeps 5% of its disk free, and at most 128 MiB. Your own S3 service gets a shard of over 1 GiB in parts.
+
+`store_cap` also holds workers that upload over the spine because their pod's nodes have failed. `export` keeps to the caps between its host's pod and the nodes, or to every cap if that pod is unknown. A store in no known pod counts against each job's grant, unless it is on loopback and the worker's share of the grant is about 4 GB/s or more.
+
+`add-store` and `drain` need most of the store nodes that are not overridden. Half will do for `drain`, and for `add-store` if most replicas answer too. `add-store` refuses a node of unknown pod if the others are in two pods. If a pod gains or loses its first or second node, the replicas elect a leader anew, so that jobs are booked on the right links.
+
+## What is kept
+
+The older checkpoints of running and closed jobs together take no more of the store than stays free. A node that has not answered in the last minute counts as having room, unless it is overridden. Your own S3 service does not say what is free, so a job gives up one older checkpoint if most endpoints refuse its upload as full. If a run went bad 1,000 steps ago, the checkpoint from before that is normally at most 4,000 steps old.
+
+A checkpoint is deleted only while store nodes hold the job's newest with no known damage. Before an ended job is left with only its last, the leader reads that one whole. A launch that ends well again without training a step is no new end. Deletions are remembered for as long as any node is away. An absent node may hold a deleted job's unacknowledged snapshot, so a fork takes that name only once every node has answered or is overridden. `ended_jobs_kept` pauses while 200 names wait for that.
+
+The ledger keeps a job's last 100 steps, and the rest in 128 spans. A job's reports get 2 MiB each, four connections to a replica, and 5% of the leader's time. While reports or launches queue up, the leader plans a fifth as often and estimates no savings.
+
+## Savings and forecasts
+
+Steps with no prediction count only in a saving's upper end. On a link with no monitor, small crossings may not show how slow large ones would have been, so the saving is given as "at least". Setbacks are taken off it. An untuned job's forecast supposes that its rounds would take half as long again as predicted. `explain` judges what holds a job back by its last ten updates, or by its whole run once it has ended. `place` moves a job that would gain under 5% only to make room, and leaves out what other jobs gain from an emptier spine.
+
+In a report, faults that share a standstill form one episode, whose cost is not split among them. A stop for a switch of setting is a setback, and no restart. `settings_s` leaves out two steps for each doubling of accumulation, and load is steady only while the number of jobs stays within a tenth.
+
+The tuner guesses streaming's coding time from the rungs' until the job has streamed. Its fit takes a streamed step to have sent its setting's bits, even if fewer fitted. Scattered zeros are marked anew in each coded step, which can take up to a bit a value. When the batch grows, the rate follows it by one doubling in eight steps.
+
+## The simulator and replay
+
+A ledger write takes 10 ms, a failover 1.5 s, a verdict 5 ms plus any queue, and the store 0.5 s. Gradients are dense, and packing's own time is not counted. The simulator cannot see a mixed round. It ends a job that has stalled or stood still for 30 minutes, or diverged four times from one checkpoint, and says why in `notes`. Thousands of jobs run slower than real time.
+
+In replay, changing accumulation more than twofold costs 5 steps for each further doubling. The tuner sees only noisy reports, and the target is judged without noise. Random faults favour the leader and rank 0, and never take most disks of a kind at once. In a live run, links are token buckets that control traffic bypasses, and `skew` leaves etcd's clock right.
