@@ -149,6 +149,7 @@ In 2769 a paused lead woke and began a generation behind the others, and the nex
 The audit was also run with eight other jobs, for 150 s on five busy cores. They mirrored on even and uneven pods, with `state`, with one pod's sums rarely or always off, rested, or switched between all kinds.
 Seed 7101, before these repairs, had 4,289 rounds and 90 faults. Seed 7102, after them, had 1,542 and 85. Neither had a mixed round, a wrong sum, an unsaved setting, a wrong checkpoint or a rate over its grant, though no grant was nearly used up.
 Both failed the judge. Each had an empty round at the end of mirroring, which the judge knows only after a divergence, and a pod that lagged. The second also did one summed step again, and 11 that a cut-off lead's pod had taken alone.
+The usual audit, with seed 6202 for 200 s beside a test run, made only 1,293 rounds. It had no breach once lagging was allowed for, and caught those three spoilers, but **failed,** as four of streaming's found too little to spoil.
 With real pods of one and three threads, all ranks had equal weights after each step, within 2e-8 of plain PyTorch's at the end, and mirroring ended three steps after the threads began to differ.
 
 ## Earlier bugs' scripts
