@@ -165,3 +165,7 @@ Only those near each change were run, and not on the last build. These no longer
 `cases/full_disks` had failed, as a stash that was taken during a stopped job's last save held the stop, and that save did not. Both now hold a pause. The "further step" of a launch that completes a stop is the empty round that ends any job, with no update.
 
 `resized_stream` and `second_stage` are refused before they train, by `data_order="any"` and by `stage`. They, `crew/signal_during_handover`, `accelerate_loop` and `default_on_slow_link` fail as they do on 0.5.1.
+
+## Two stand-ins
+
+A job now decides its terms again as its loop begins, which overwrote the spec that `test_losses` had edited to let a batch shrink. That test now sets `JobSpec.keeps_batch`, as its neighbour does. `test_uplink`'s mock channel gained a release. No assertion changed, and neither edit has had a second reader.

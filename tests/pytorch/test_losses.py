@@ -12,7 +12,6 @@ import numpy as np
 import psutil
 import pytest
 import torch
-from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
@@ -68,7 +67,7 @@ def script(folder, kind, options, after_step=None):
     may_shrink = options.pop("may_shrink", False)
     job = Job(model, optimizer, loader, epochs=EPOCHS, scheduler=scheduler, **options)
     if may_shrink:  # As if it had its owner's word, and ended by a target.
-        job._spec = replace(job._spec, fixed_batch=False, finite=False)
+        JobSpec.keeps_batch = False
     for step in job.steps():
         taken = []
         for batch in step:

@@ -135,7 +135,7 @@ class TrainerAdapter(Job[Any]):
 
     def count_in(self, metrics: Iterable[object]) -> None:
         """These modules hold each rank's own sums, on which training does not depend."""
-        self._learner.mirror.counters = {id(vars(it)) for it in metrics}
+        self.mirror.counters = {id(vars(it)) for it in metrics}
 
     def refuse_changes(self) -> None:
         for name, (read, given) in self._fixed.items():

@@ -131,6 +131,7 @@ class Session(Generic[Batch]):
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
+        self.mirror = learner.mirror
         counts = bool(self.rates.lr), self.counts_own_steps
         self._limits = options.limits(global_micro_batch, self.rates.trend, *counts)
         name = ticket.job if ticket else ""
