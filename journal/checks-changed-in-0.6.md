@@ -150,6 +150,7 @@ The audit was also run with eight other jobs, for 150 s on five busy cores. They
 Seed 7101, before these repairs, had 4,289 rounds and 90 faults. Seed 7102, after them, had 1,542 and 85. Neither had a mixed round, a wrong sum, an unsaved setting, a wrong checkpoint or a rate over its grant, though no grant was nearly used up.
 Both failed the judge. Each had an empty round at the end of mirroring, which the judge knows only after a divergence, and a pod that lagged. The second also did one summed step again, and 11 that a cut-off lead's pod had taken alone.
 The usual audit, with seed 6202 for 200 s beside a test run, made only 1,293 rounds. It had no breach once lagging was allowed for, and caught those three spoilers, but **failed,** as four of streaming's found too little to spoil.
+Run again on the repaired code, it made 4,847 rounds through 147 faults, and caught every spoiler. It **failed** on one summed step that was done again to the same weights, which is [a known limit](bugs/one-pod-can-apply-a-last-step-alone.md). Seed 7103 was planned, and not run.
 With real pods of one and three threads, all ranks had equal weights after each step, within 2e-8 of plain PyTorch's at the end, and mirroring ended three steps after the threads began to differ.
 
 ## Earlier bugs' scripts
