@@ -13,3 +13,33 @@ The mixed fleet was committed before any run of it. Where its description left a
 
 `one-pod` splits each batch evenly over the largest pod's workers, in passes that are no larger than the owner's. On pods of 3+1 that is two passes of two thirds of the size,
 or 1.33 times the compute. Dealing whole micro-batches would take twice the compute, and would be a weaker rival.
+
+## The headline fleet, as it was built
+
+These are single runs of the unseen models at seed 61, on 32 cores. Compute was 21 to 23 s.
+
+| build | options | over compute | what it showed |
+| --- | --- | --- | --- |
+| 471dbcb0 | `tolerance=0.02` | 2.58 | 13% of the steps were exact sums of 310 to 715 ms, and took half of the time |
+| the first with mirrored passes | mirroring | 2.04 | a mirrored step took 93 ms, where `one-pod` took 84 on an equally loaded machine |
+| the same | both | 1.60 | the two largest models never streamed, as the tuner took their opening bits for lasting |
+
+We expected `one-pod` to take twice the compute. It took 1.24 times: the 32 cores seem to be hyperthreads, and 12 workers run much faster than 24. With copies of the jobs on the freed cores it took 1.84 times.
+On a cluster each worker has its own cores, so `one-pod-crowded` is the closer model. The plain rival is the stated one, so both are reported.
+
+A sampling profile of `flow-policy` found no one cost in a mirrored step. Of 57 ms, hashes took 3.4, adding the gradients 1.7, and six other parts 0.5 to 1.2 each.
+At a round trip of 70 ms, four jobs tried sums of 200 to 800 ms, as mirrored steps then reported no round trip.
+
+## The mixed fleet
+
+At seed 167, over padded compute: exact jobs took 2.59, coded ones 2.06, those whose batch may grow 2.02, those with a tolerance 1.37, and those with only a target 0.86.
+Pods of 1+1 took 1.56, 3+1 took 1.69, 4+4 took 1.81, and four pods 2.66. The worst jobs against `one-pod` rest on pods of 3+1, where four micro-batches take two whole passes.
+
+To save time, `alone` and `one-pod` ran beside `precision-only`, and the cores were full for a fifth of that run. `alone` then took 136 s, which would make `joint` 1.67 times compute. We report it over the padded 124 s instead.
+`precision-only` was stopped after 390 s, when its unfinished exact jobs had made two fifths of their steps. Its 356 s counts the rest of each budget at the pace of compute, and so is a weak lower bound.
+Two jobs on pods of 3+1 ended 4% *below* DDP's loss, which we did not trace. Seeds 173 and 179 were not run.
+
+## The final headline runs
+
+[The manual](../docs/figures.md#the-headline-fleet) has the times. The fleet with both options took 35 to 36 s at every seed, so its ratio moves mostly with the run of `alone`, which took 17 to 19 s.
+With both, `flow-policy` streamed in only 0 to 28% of its steps and `vae-strokes` in 55 to 60%, where the tolerance alone streams 85% or more. A streamed step of theirs took 65 ms and a mirrored one 88, so that choice probably loses time.
