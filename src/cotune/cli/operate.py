@@ -67,8 +67,8 @@ def pin(
         int | None, typer.Option(min=1, max=_MAX_STEP, show_default="as now")
     ] = None,
     landing: Annotated[
-        Literal["on-time", "split", "late", "mirror", "rest"] | None,
-        typer.Option(help="Stream, and land so; or mirror; or rest."),
+        Literal["on-time", "split", "late", "twin", "mirror", "rest"] | None,
+        typer.Option(help="Stream, and land so; or twin, mirror or rest."),
     ] = None,
     local_steps: Annotated[
         int, typer.Option(min=1, max=_MAX_STEP, help="Stream the bits over so many steps, late.")

@@ -22,7 +22,7 @@ from cotune.controller.core.findings import Located
 from cotune.controller.core.status import Explanation, FleetStatus
 from cotune.controller.core.work import Adopt, Cancel, Pin, Reserve, Seed
 from cotune.controller.requests import Explain, FindCheckpoint, Status
-from cotune.core.configuration import FULL_BITS, MIRROR, REST, Landing, Setting
+from cotune.core.configuration import FULL_BITS, OFF_SPINE, Landing, Setting
 from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
@@ -77,7 +77,7 @@ async def pin(
     way: int | Landing = 1,
 ) -> Setting:
     """Bits and accumulation stay as they are unless given. With no `way`, streaming ends."""
-    bits = FULL_BITS if bits is None and way in (MIRROR, REST) else bits
+    bits = FULL_BITS if bits is None and way in OFF_SPINE else bits
     if bits is None or accumulation is None:
         status = (await operator(cluster).ask(Explain(job, 0, 0), Explanation)).job
         newest = status.pending or status.current

@@ -11,7 +11,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED, StepKind
 
 FULL_BITS, HALF_BITS = 32.0, 16.0
 # The rung of a streaming pod's own sum. A large model's moves in half as many bits.
@@ -30,15 +30,19 @@ Warrant = Literal["evidence", "rival", "pin", "pending"]
 # When what a streaming pod sends after a step is taken up: before the next step, or a step later.
 # It is empty for a summed step. Any new kind must be a value here too: older releases refuse one
 # that they do not know, but would drop a new field of `Setting`, and so run a sum.
-Landing = Literal["", "on-time", "split", "late", "mirror", "rest"]
+Landing = Literal["", "on-time", "split", "late", "mirror", "rest", "twin"]
 MIRROR: Landing = "mirror"
 REST: Landing = "rest"
+TWIN: Landing = "twin"
+# Those of exact steps that send no gradient.
+OFF_SPINE: tuple[Landing, ...] = (MIRROR, REST, TWIN)
 # Those of a streamed step.
 LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
 _KINDS: dict[Landing, StepKind] = {
     "": SUMMED,
     MIRROR: MIRRORED,
     REST: RESTED,
+    TWIN: TWINNED,
     **dict.fromkeys(LANDINGS, STREAMED),
 }
 # A split landing of 1 bit sends this much on time, and others by their root: 0.06 of 0.45.
@@ -189,7 +193,7 @@ class Setting(
         return FULL_BITS if self.kind.sums_in_pod else self.bits
 
     def __str__(self) -> str:
-        if self.landing in (MIRROR, REST):
+        if self.kind.keeps_off_spine:
             return f"{self.bits:g} bits x{self.accumulation}, {self.kind.name}"
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""
         streaming = f", streaming {self.landing.replace('-', ' ')}" if self.landing else ""

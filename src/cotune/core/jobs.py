@@ -12,8 +12,6 @@ from cotune.core.configuration import (
     FINEST_BOUND,
     FULL_BITS,
     HALF_BITS,
-    MIRROR,
-    REST,
     SAFE_BOUND,
     Setting,
     Warrant,
@@ -227,7 +225,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """Whether this launch's options let it run so. The controller and the lead both ask."""
         if setting == self.default or warrant == "pin":
             return setting == self.default or self.allows(setting)
-        if self.default.landing in (MIRROR, REST) and setting == self.for_0_5_1().default:
+        if self.default.kind.keeps_off_spine and setting == self.for_0_5_1().default:
             return True
         if self.mode != "full" or setting not in self.offered:
             return False

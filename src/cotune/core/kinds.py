@@ -22,6 +22,8 @@ class StepKind(NamedTuple):
     repeats_compute: bool = False
     # Only rank 0's pod takes part. The others miss its steps, and must later fetch its state.
     rests: bool = False
+    # Other ranks' passes are made out of the script's sight, and used only if they prove the same.
+    predicts: bool = False
 
     @property
     def keeps_off_spine(self) -> bool:
@@ -33,4 +35,5 @@ SUMMED = StepKind("summed", False, False, False, harmless_bits=16)
 STREAMED = StepKind("streamed", True, True, True, harmless_bits=inf)
 MIRRORED = StepKind("mirrored", True, False, False, harmless_bits=0, repeats_compute=True)
 RESTED = StepKind("rested", False, False, False, harmless_bits=0, rests=True)
-KINDS = SUMMED, STREAMED, MIRRORED, RESTED
+TWINNED = MIRRORED._replace(name="twinned", predicts=True)
+KINDS = SUMMED, STREAMED, MIRRORED, RESTED, TWINNED

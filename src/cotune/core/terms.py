@@ -44,6 +44,8 @@ class Limits:
     rest: bool = False
     # Its data and its trainer let a rank make another's passes.
     can_mirror: bool = False
+    # A twin process could make them, out of the script's sight.
+    can_twin: bool = False
     # Its passes may meet in collectives, so if it mirrors all ranks must make as many.
     has_group: bool = False
 

@@ -25,7 +25,7 @@ from cotune.collective.core.plan import (
 from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, Setting, in_pod_bits
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
 from cotune.worker.core.handover import shard_count, uploaders
 
@@ -235,7 +235,7 @@ def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -
     kind, in_pod = setting.kind, (IN_POD_BITS, [max(pod_sizes)])
     whole = setting.bits, pod_sizes
     lanes, first = ((setting.bits, [size]) for size in (min(pod_sizes), next(iter(pod_sizes))))
-    sums = {SUMMED: whole, STREAMED: in_pod, MIRRORED: lanes, RESTED: first}
+    sums = {SUMMED: whole, STREAMED: in_pod, MIRRORED: lanes, RESTED: first, TWINNED: lanes}
     exchange = round_cost(stand_in, *sums[kind])
     stream = stream_cost(stand_in, *setting.parts(), pod_sizes) if kind.sends_weights else None
     return StepCost(exchange, update_s, stream)

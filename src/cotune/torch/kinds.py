@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Any, Protocol
 
 from cotune.core.configuration import Setting
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED, StepKind
 from cotune.torch.learner import Learner
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import Summed
@@ -34,4 +34,4 @@ class Stepping(Protocol):
 
 def by_kind(learner: Learner[Any], streamed: Streamed) -> Mapping[StepKind, Stepping]:
     summed = Summed(learner)
-    return {SUMMED: summed, STREAMED: streamed, MIRRORED: summed, RESTED: summed}
+    return {SUMMED: summed, STREAMED: streamed, MIRRORED: summed, RESTED: summed, TWINNED: summed}

@@ -6,7 +6,7 @@ from typing import Any, TypeGuard, get_args
 from msgspec.structs import replace
 
 from cotune.codecs.ladder import RUNGS
-from cotune.core.configuration import FULL_BITS, LANDINGS, MIRROR, REST, Landing, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, OFF_SPINE, Landing, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
 from cotune.core.terms import LEAST_MEASURED_BITS, MOST_STREAMED_BITS, Limits
@@ -21,7 +21,7 @@ def own_setting(pin: Pin | None, accumulation: int, limits: Limits) -> Setting:
     own, least = _setting_of(pin or (FULL_BITS, accumulation)), limits.min_bits or 0
     if own.kind.sends_weights and not 0 < own.bits <= FULL_BITS:
         raise InputError(f"a pin streams at above 0 and up to 32 bits, not {own.bits:g}")
-    if own.landing in (MIRROR, REST) and own.bits != FULL_BITS:
+    if own.kind.keeps_off_spine and own.bits != FULL_BITS:
         words = f"a {own.kind.name} step is exact, so its pin has 32 bits, not {own.bits:g}"
         raise InputError(words)
     if not own.kind.sends_weights and own.bits not in RUNGS:
@@ -56,12 +56,12 @@ def _largest(own: Setting, limits: Limits) -> int:
 def _setting_of(pin: Any) -> Setting:
     try:
         bits, accumulation, way = (*pin, 1) if len(pin) == 2 else pin
-        if way in (*LANDINGS, MIRROR, REST) or (isinstance(way, int) and way > 0):
+        if way in LANDINGS + OFF_SPINE or (isinstance(way, int) and way > 0):
             return Setting.of(float(bits), accumulation, way)
     except (TypeError, ValueError):
         pass
-    words = "pin must be (bits, accumulation), (32, accumulation, 'mirror' or 'rest'), or to stream"
-    words += " (bits, accumulation, landing)"
+    words = "pin must be (bits, accumulation), (32, accumulation, 'twin', 'mirror' or 'rest'), or"
+    words += " to stream (bits, accumulation, landing)"
     raise InputError(f"{words} with a landing of {', '.join(map(repr, LANDINGS))}; not {pin!r}")
 
 

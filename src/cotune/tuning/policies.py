@@ -2,7 +2,7 @@
 
 from importlib.metadata import entry_points
 
-from cotune.core.configuration import FULL_BITS, LANDINGS, MIRROR, REST, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, OFF_SPINE, Setting
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.fixed import FixedPolicy
@@ -50,7 +50,7 @@ def _fixed_setting(name: str, text: str) -> Setting:
     try:
         bits, accumulation, *rest = text.split(":")
         (way,) = rest or ["1"]
-        landing = next((each for each in (*LANDINGS, MIRROR, REST) if each == way), None)
+        landing = next((each for each in LANDINGS + OFF_SPINE if each == way), None)
         counts = int(accumulation), 1 if landing else int(way)
         if 0 < float(bits) <= FULL_BITS and min(counts) >= 1:
             return Setting.of(float(bits), counts[0], landing or counts[1])

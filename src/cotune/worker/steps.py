@@ -14,7 +14,7 @@ from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED, StepKind
 from cotune.core.labels import Kind
 from cotune.core.messages import ORIGIN
 from cotune.core.terms import under
@@ -108,6 +108,7 @@ class Generation:
             STREAMED: self._streaming,
             RESTED: Summing(context, self._rounds),
             MIRRORED: Mirroring(context, self._rounds),
+            TWINNED: Summing(context, self._rounds),
         }
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
@@ -415,8 +416,11 @@ class Generation:
 
     def _assign(self, orders: Orders) -> Assignment:
         work = self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes
-        mirrors = orders.mirrors and self._plan.can_mirror
+        mirrors, rank = orders.mirrors and self._plan.can_mirror, self._placement.rank
         assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors)
+        if mirrors and self._rounds.configuration.setting.kind.predicts:
+            others = tuple(it for it in assignment.places(rank) if it != rank)
+            assignment = replace(assignment, mirrors=False, twinned=True, predicts=others)
         self._trainer.assign(assignment)
         return assignment
 

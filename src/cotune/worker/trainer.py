@@ -50,6 +50,8 @@ class Contribution(Struct, frozen=True):
     # The whole job must hear its tally, though a mirrored step commits on that of the lead's pod.
     # The lead then soon orders a step that is not mirrored. Repeat it until a `Commit` counts it.
     needs_all: bool = False
+    # For the twins that predict this rank's gradient. It is seldom other than empty.
+    hint: bytes = b""
 
 
 class Assignment(Struct, frozen=True):
@@ -70,6 +72,9 @@ class Assignment(Struct, frozen=True):
     spec: JobSpec | None = None
     # Each pod computes the whole batch. Without it, a step at a mirrored setting is a plain sum.
     mirrors: bool = False
+    # To the script it is a summed step. This worker's twin is to predict these ranks' gradients.
+    twinned: bool = False
+    predicts: tuple[int, ...] = ()
 
     def places(self, rank: int) -> tuple[int, ...]:
         """The ranks whose micro-batches it computes and tallies, in order: `quota` of each."""
@@ -125,6 +130,8 @@ class Commit(Struct, frozen=True):
     # The workers that the tally is summed over, if not all: in a mirrored step, the lead's pod.
     # `result` and the tally then have each place once, in every pod.
     ranks: tuple[int, ...] = ()
+    # Some prediction has failed, in any pod. Word of another pod's may come a step late.
+    missed: bool = False
 
     @classmethod
     def of_one(cls, own: Contribution, non_finite_ranks: tuple[int, ...]) -> "Commit":
@@ -207,6 +214,8 @@ class Hooks(Protocol):
     has_rank_state: bool = False
     # It calls this in the step loop, if it has a `backup` that should not wait for its vote.
     on_backup: Callable[[], object] = bool
+    # Why its last `predictions` lacked a rank, or why it can make none.
+    no_twin: str = ""
 
     @property
     def noise_share(self) -> float:
@@ -228,6 +237,13 @@ class Hooks(Protocol):
     def settings(self) -> str:
         """What all workers of one launch must have alike, though another launch need not."""
         return ""
+
+    async def predictions(self, hints: Mapping[int, bytes]) -> Mapping[int, Floats]:
+        """By rank of `Assignment.predicts`, and given its `hint`: what its `gradient` should be.
+
+        One that has not come in good time is left out. They are read until the step ends.
+        """
+        return {}
 
 
 class Trainer(Buffers, Hooks, Protocol):

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from cotune.codecs.interface import Usage
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.lab.workloads.script import Script
@@ -131,7 +131,13 @@ class EmulatedJob:
         self.spine.noise_share = spec.noise_share(self.setting, borne)
         contributions = [pod.contribute(self.setting) for pod in self.pods]
         # A mirrored step's result is that of an exact sum.
-        steps = {SUMMED: self._sum, STREAMED: self._stream, MIRRORED: self._sum, RESTED: self._sum}
+        steps = {
+            SUMMED: self._sum,
+            STREAMED: self._stream,
+            MIRRORED: self._sum,
+            RESTED: self._sum,
+            TWINNED: self._sum,
+        }
         outcomes = steps[self.setting.kind](contributions)
         result, applied = outcomes[0]
         self.spine.scale_residuals(applied.residual_share)

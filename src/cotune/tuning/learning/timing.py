@@ -26,7 +26,7 @@ from cotune.core.configuration import (
     in_pod_bits,
 )
 from cotune.core.jobs import JobSpec, RungCost
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, TWINNED, StepKind
 from cotune.core.measurements import Measurement, Parts, trips_s
 from cotune.tuning.arrays import Grid, Mask, Reals, shared_grid
 from cotune.tuning.learning.trace import Mean
@@ -167,6 +167,7 @@ class Timing(Struct, array_like=True):
             STREAMED: self._observe_streamed,
             MIRRORED: self._observe_off_spine,
             RESTED: self._observe_off_spine,
+            TWINNED: self._observe_off_spine,
         }[setting.kind]
         observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
 
@@ -217,6 +218,7 @@ class Timing(Struct, array_like=True):
             STREAMED: self._streamed,
             MIRRORED: self._off_spine,
             RESTED: self._off_spine,
+            TWINNED: self._off_spine,
         }
         for kind, cost in costs.items():
             if (where := grid.of_kind[kind]).any():

@@ -86,7 +86,7 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     uploaders: tuple[int, ...] = ()
     # Of the next step's sum.
     packing: Packing = Packing.NONE
-    # The next step is mirrored, if the pods' layouts let them add in one order.
+    # The next step is mirrored or twinned, if the pods' layouts let them add in one order.
     mirrors: bool = False
 
 
