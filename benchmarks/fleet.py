@@ -105,7 +105,7 @@ def arguments():
     add("--against", type=Path, help="an earlier --json: its fleet, its spine, and its other runs")
     add("--repeats", type=positive, default=1, help="with the contenders in turn")
     add("--part", type=float, default=1.0, help="time this share of the steps, and extrapolate")
-    add("--out", type=Path, help="a folder in which to keep cotune's histories")
+    add("--out", type=Path, help="keeps cotune's histories, and shows where their time went")
     options = parser.parse_args()
     if not 0 < options.part <= 1:
         parser.error("--part is a share, above 0 and at most 1")

@@ -132,7 +132,7 @@ def arguments():
     add("--give-up", type=positive, default=720, metavar="S", help="stops a job (default: 720)")
     add("--against", type=Path, help="an earlier --json: its fleet, and its other runs")
     add("--repeats", type=positive, default=1, help="with the contenders in turn")
-    add("--out", type=Path, help="a folder in which to keep cotune's histories")
+    add("--out", type=Path, help="keeps cotune's histories, and shows where their time went")
     add("--simulate", action="store_true", help="from recordings, in about 20 s a policy")
     add("--scenario", type=Path, metavar="FOLDER", help="only write the fleet, for cotune simulate")
     options = parser.parse_args()

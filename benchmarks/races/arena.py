@@ -106,6 +106,8 @@ class Ran(NamedTuple):
     results: dict | None
     # cotune's history, if it was asked for.
     events: list
+    # What its workers have noted for `time_spent`.
+    marks: list
 
 
 def scenario(entries, spine, folder):
@@ -147,7 +149,8 @@ def run(entries, spine, checkout=None, out=None, policy="joint", with_events=Fal
             words = "".join(text[-1500:] for text in (finished.stderr, *map(Path.read_text, logs)))
             raise RunFailed(f"{entries[lost[0]].model} gave no outcome: {words}")
         events = read_history(folder / "run") if with_events and results else []
-        return Ran([json.loads(outcome.read_text()) for outcome in outcomes], results, events)
+        marks = read_history(folder / "marks") if events else []
+        return Ran([json.loads(it.read_text()) for it in outcomes], results, events, marks)
 
 
 def _python(source, module, *arguments):

@@ -12,7 +12,7 @@ import torch.distributed as dist
 from cotune.core.errors import CotuneError, InputError
 from cotune.lab.workloads.catalogue import find
 
-from . import arena
+from . import arena, time_spent
 from .contenders import checkout, cotune_options, is_ours, unswept
 from .entries import ONE_POD, REFERENCES, finished, kept, say, shortest_schedule
 from .goals import final_loss
@@ -140,6 +140,11 @@ class Fleet:
             )
         ]
 
+    def _owed(self, entries):
+        for number, it in enumerate(entries):
+            batch_s = self.speeds[it.model]["micro_batch_s"] * PODS / it.workers
+            yield time_spent.Job(f"{it.model}-{number}", it.batches, batch_s, it.model)
+
     def run(self, contender, entries, out, part=1.0):
         """Jobs take only a `part` of their steps, and their times are scaled to the whole."""
         whole, entries = entries, [it._replace(batches=ceil(part * it.batches)) for it in entries]
@@ -148,8 +153,8 @@ class Fleet:
             copies.append(entries[len(copies) % len(entries)])
         try:
             spine = arena.Spine.congested(self.rate, self.round_trip_s)
-            outcomes = arena.run(entries + copies, spine, checkout(contender), out).outcomes
-            del outcomes[len(entries) :]
+            ran = arena.run(entries + copies, spine, checkout(contender), out, with_events=out)
+            outcomes = ran.outcomes[: len(entries)]
         except arena.RunFailed as error:
             say(f"{contender} failed: {error}")
             return {"contender": contender, "error": str(error)}
@@ -160,6 +165,8 @@ class Fleet:
         say(f"{contender}: {', '.join(times)} s")
         if is_ours(contender):
             say(parts_table(jobs))
+        if ran.events:
+            say(time_spent.tables(ran.marks + ran.events, self._owed(entries), workers_a_machine=1))
         starts = [outcome["began"] for outcome in outcomes]
         run = {"contender": contender, "extrapolated": part < 1}
         return run | {"started_within_s": max(starts) - min(starts), "jobs": jobs}

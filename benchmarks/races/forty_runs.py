@@ -20,7 +20,7 @@ from cotune.lab.simulator.simulation import simulate
 from cotune.lab.workloads.catalogue import find
 from cotune.tuning.limits import runnable
 
-from . import arena, forty_parts
+from . import arena, forty_parts, time_spent
 from .contenders import checkout, name_and_options
 from .entries import ONE_POD, REFERENCES, finished, kept, say
 from .fleet import STOCK
@@ -162,7 +162,7 @@ def run(fleet, contender, known, give_up_s, out=None):
     given, policy = entries(fleet, contender, known, give_up_s), name_and_options(contender)[0]
     try:
         where = fleet.spine, checkout(contender), out
-        outcomes, summary, events = arena.run(given, *where, policy, with_events=True)
+        outcomes, summary, events, marks = arena.run(given, *where, policy, with_events=True)
     except arena.RunFailed as error:
         say(f"{contender} failed: {error}")
         return {"contender": contender, "error": str(error)}
@@ -187,6 +187,12 @@ def run(fleet, contender, known, give_up_s, out=None):
     if events:
         found |= forty_parts.failures(events)
         say(forty_parts.table(fleet, known, found))
+    if events and out:
+        owed = [
+            time_spent.Job(f"{job.model}-{number}", ddp["batches"], job.micro_batch_s, job.terms)
+            for number, (job, ddp) in enumerate(zip(fleet.jobs, known, strict=True))
+        ]
+        say(time_spent.tables(marks + events, owed, workers_a_machine=1))
     return found
 
 

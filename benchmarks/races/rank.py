@@ -36,6 +36,7 @@ from cotune.torch import Job
 
 from . import methods
 from .arena import Entry
+from .marks import mark_worker
 from .suite import RACES, recipe, sampler
 
 LONGEST_START_S = 300
@@ -144,7 +145,12 @@ def main(entry, folder, number, processes):
     entry, folder = Entry(*entry), Path(folder)
     torch.set_num_threads(1)
     workload = padded(recipe(entry.model, entry.race, entry.batches), entry.padding_s)
-    start = partial(wait_to_arrive, folder, processes, entry.arrives_s)
+    mark = partial(mark_worker, folder / "marks", job=f"{entry.model}-{number}")
+
+    def start():
+        wait_to_arrive(folder, processes, entry.arrives_s)
+        mark("came")
+
     arguments = workload, entry.options, entry.seed, RACES[entry.race].goal == "mid-curve", start
 
     def report(outcome):
@@ -153,7 +159,9 @@ def main(entry, folder, number, processes):
         (folder / f"outcome-{number}.json").write_text(json.dumps(outcome))
 
     if entry.method == "cotune":
-        if outcome := train_with_cotune(*arguments, from_arrival=entry.arrives_s is not None):
+        outcome = train_with_cotune(*arguments, from_arrival=entry.arrives_s is not None)
+        mark("left")
+        if outcome:
             report(outcome | {"source": str(Path(cotune.__file__).parent)})
         return
     dist.init_process_group("gloo")

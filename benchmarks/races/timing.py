@@ -30,8 +30,8 @@ def gradient_bytes(model):
     return 4 * sum(map(prod, shapes(model)))
 
 
-def time_parts(name, pods):
-    workload, times = find(name), []
+def time_parts(workload, pods):
+    workload, times = find(workload) if isinstance(workload, str) else workload, []
     model, samples = workload.seeded_model(0), range(workload.batch_size // pods)
     optimizer = workload.optimizer(model.parameters())
     end = time.perf_counter() + TIMING_S
