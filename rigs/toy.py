@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 import msgspec
 import numpy as np
 import xxhash
 
-from cotune.core.configuration import LANDINGS, MIRROR, Configuration, Setting
+from cotune.core.configuration import LANDINGS, MIRROR, TWIN, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
@@ -20,13 +20,19 @@ POD_SHARD = 255
 
 
 def toy_spec(
-    bits: Iterable[float] = (32, 16), values: int = 8, streams: bool = False, mirrors: bool = False
+    bits: Iterable[float] = (32, 16),
+    values: int = 8,
+    streams: bool = False,
+    mirrors: bool = False,
+    twins: bool = False,
 ) -> JobSpec:
     offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
     if streams:
         offered += tuple(Setting(0.5, n, landing=it) for it in LANDINGS for n in (1, 2))
     if mirrors:
         offered += tuple(Setting(32.0, n, landing=MIRROR) for n in (1, 2))
+    if twins:
+        offered += tuple(Setting(32.0, n, landing=TWIN) for n in (1, 2))
     return JobSpec(
         name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
     )
@@ -102,14 +108,15 @@ class Toy(Hooks):
         return True
 
     def slip(self, step: int) -> float:
-        """By how much its mirrored gradient is off."""
+        """By how much its mirrored gradient, or each that it predicts, is off."""
         return 0
 
     def doom(self, step: int) -> int | None:
         return None
 
     def _pattern(self) -> Floats:
-        return (np.arange(self.gradient.size) + self._step) % 3 + np.float32(self._accumulation)
+        pattern = (np.arange(self.gradient.size) + self._step) % 3 + self._accumulation
+        return pattern.astype(np.float32)
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -124,6 +131,10 @@ class Toy(Hooks):
         ready(1)
         await self.compute(step)
         return Contribution(len(places) * np.array([1, step], np.float32), finite, 0.01)
+
+    async def predictions(self, hints: Mapping[int, bytes]) -> Mapping[int, Floats]:
+        slip = self.slip(self._step)
+        return {rank: self._pattern() * np.float32(self._weight(rank) + slip) for rank in hints}
 
     def is_right(self, commit: Commit, ranks: Collection[int]) -> bool:
         """Whether the tally and `result` are the sums over these ranks."""

@@ -32,6 +32,7 @@ from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, TreeMessage
 from cotune.worker.core.round_roster import Roster
+from cotune.worker.kept_sums import KeptSums
 from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
@@ -41,7 +42,6 @@ from cotune.worker.recovery import landing, shards
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.rounds import NOTHING_SENT, Rounds
 from cotune.worker.trainer import Arrivals
-from cotune.worker.twin import Twin
 from rigs.explorer.cluster import Folder
 from rigs.explorer.exchange import Attempt, Exchange
 from rigs.explorer.model import StreamingModel
@@ -516,7 +516,7 @@ def hashes_unchecked() -> Build:
 
 
 def sums_forgotten_at_the_commit() -> Build:
-    return mock.patch.object(Twin, "forget", lambda self, before: self._kept.clear())
+    return mock.patch.object(KeptSums, "forget", lambda self, before: self._kept.clear())
 
 
 def mirrored_votes_not_resent() -> Build:

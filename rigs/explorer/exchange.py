@@ -196,8 +196,9 @@ class Exchange:
         self.abort()
         self._attempt = Attempt(self, stamp, spec.expected_bits, courier, keeper)
         if keeper:
-            self.seen["attempts: mirrored"] += 1
-            self.seen["attempts: with the lead's sum"] += keeper.fetches
+            kind, whose = ("twinned", "another pod's") if courier else ("mirrored", "the lead's")
+            self.seen[f"attempts: {kind}"] += 1
+            self.seen[f"attempts: with {whose} sum"] += keeper.source is not None
         elif self.plan and len(self.plan.pods) > 1:
             self.seen[f"attempts: in {'one trip' if courier else 'two trips'}"] += 1
             self.seen["attempts: redone by one pod"] += bool(courier and stamp.attempt)
@@ -302,7 +303,10 @@ class Attempt:
     def ready(self, tensors: int) -> None:
         exchange = self._exchange
         if tensors == len(exchange.buffers.shapes) and exchange.rank not in self._parts:
-            self._add(exchange.rank, coded(exchange.buffers.gradient, self._bits))
+            own = exchange.buffers.gradient
+            if self._keeper and self._keeper.terms is not None:
+                own = sum(self._keeper.terms, np.zeros_like(own))
+            self._add(exchange.rank, coded(own, self._bits))
 
     def merge(self, stamp: Stamp, label: Label, values: Floats) -> None:
         if stamp != self.stamp:

@@ -52,8 +52,8 @@ def work(row, interface, launch, folder, files):
 
 def switch_at_random(seed):
     """The lead of a job that is pinned to mirror has a third of its steps summed."""
-    draw, stock = random.Random(seed), Steering._can_mirror.fget
-    Steering._can_mirror = property(lambda it: stock(it) and draw.random() < 2 / 3)
+    draw, stock = random.Random(seed), Steering._can_repeat
+    Steering._can_repeat = lambda *given: stock(*given) and draw.random() < 2 / 3
 
 
 class Probe:

@@ -3,7 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
-from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.core.overrides import NO_OVERRIDES, Overrides
+from cotune.core.terms import Limits, decide_terms, under
 from cotune.history.results import results
 from cotune.history.results.timeline import Timeline
 from cotune.lab.scenario.generator import write_toml
@@ -16,6 +18,7 @@ from cotune.tuning.planning.queueing import Demand, solve
 from tests.tuning.toy import settings_of, spec
 
 MIRRORED, PLAIN, PACKED = Setting(32.0, 1, landing="mirror"), Setting(32.0, 1), Setting(16.0, 1)
+TWINNED = Setting(32.0, 1, landing="twin")
 JOB = {"workers": 2, "gradient": "4 MB", "compute": "100 ms", "max_steps": 100, "mirror": True}
 
 
@@ -98,6 +101,34 @@ def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
     own_s, _, (summed, mirrored) = timed(job, MIRRORED, 0.3 * times)
     assert own_s == pytest.approx([0.3, 0.3 * times + 0.01], abs=1e-3)
     assert summed >= job.gradient_bytes and not mirrored
+
+
+@pytest.mark.parametrize("slowdown", [1.1, 2.0])
+def test_twinned_steps_tell_how_far_twins_slow_a_job_and_what_its_own_passes_take(slowdown):
+    timing, job, parts = Timing(), spec(), Parts(0.3 * slowdown, 0.0, 0.0, 0.0, 0.0, 0.01)
+    for step in range(1, 5):
+        times = 0.3 * slowdown + 0.01, 0.3, 0.0
+        measured = Measurement("job", 1, step, 1, TWINNED, *times, (), Signals(1.0))
+        timing.observe(replace(measured, parts=parts), job)
+    own_s = timing.predict(Grid([PLAIN, TWINNED]), job).own_s
+    assert own_s == pytest.approx([0.31, 0.3 * slowdown + 0.01])
+
+
+@pytest.mark.parametrize(
+    "limits", [{}, {"tolerance": 0.02}, {"tolerance": 0}, {"min_bits": 32}, {"target": "held-out"}]
+)
+def test_a_job_that_can_twin_needs_no_word_for_it_but_any_word_on_mirroring_ends_it(limits):
+    able = replace(spec(), offered=(PLAIN, PACKED), default=PLAIN)
+
+    def landings(operator=NO_OVERRIDES, **words):
+        said = Limits(**{"can_mirror": True, "can_twin": True} | limits | words)
+        job = under(decide_terms(replace(able, limits=said.plain), said), operator)
+        assert not job.could_mirror or not said.can_twin
+        return {each.landing for each in job.harmless} - {""}
+
+    assert landings() == {"twin"} and not landings(can_twin=False)
+    assert not landings(mirror=False) and not landings(Overrides(mirror=False))
+    assert landings(mirror=True) == landings(Overrides(mirror=True)) == {"mirror"}
 
 
 def test_a_mirrored_steps_long_update_is_known_at_once():

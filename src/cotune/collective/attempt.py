@@ -1,6 +1,7 @@
 """One worker's part in one attempt at a round."""
 
 import asyncio
+from collections.abc import Sequence
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -14,6 +15,7 @@ from cotune.collective.reducer import PodReducer
 from cotune.collective.slots import Stale
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Stamp
+from cotune.core.gradients import Values
 from cotune.core.measurements import Transfer
 
 
@@ -96,11 +98,13 @@ class TreeAttempt:
     async def _run(self, duty: Duty) -> None:
         post, reducer = self.post, self.reducer
         try:
-            terms = await reducer.reduce_scatter(duty)
+            own = reducer.gradient[duty.chunk.start : duty.chunk.stop]
+            if self.keeper and self.keeper.terms is not None:
+                own = await self._add_lane(duty, self.keeper.terms)
+            terms = await reducer.reduce_scatter(duty, own)
             if self.keeper:
                 terms = terms and [await self._mirror(self.keeper, duty, terms)]
             elif duty.parent is None:
-                own = reducer.gradient[duty.chunk.start : duty.chunk.stop]
                 terms = await self._spine.sum(post, duty, own, terms)
             else:
                 await self._spine.assist(post, duty)
@@ -112,18 +116,28 @@ class TreeAttempt:
             if not self._left:
                 self._conclude(None)
 
+    async def _add_lane(self, duty: Duty, gradients: Sequence[Values]) -> Values:
+        chunk, is_lent = duty.chunk, duty.parent in self._seat.near
+        total = np.frombuffer(self.post.take(4 * (chunk.stop - chunk.start), is_lent), np.float32)
+        terms: list[Payload] = [each[chunk.start : chunk.stop].data for each in gradients]
+        await self.post.work.add(chunk, add_up, terms, total)
+        return total
+
     async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
         """Even one term is added to 0, so that no -0 tells it from a sum with idle workers."""
         seat, chunk = self._seat, duty.chunk
         by_rank = dict(zip((seat.rank, *duty.children), terms, strict=True))
         terms = [by_rank[rank] for rank in sorted(by_rank)]
-        total: Payload = self.post.take(4 * (chunk.stop - chunk.start), is_lent=False)
-        await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))
+        total, is_lane = terms[0], keeper.terms is not None
+        if duty.children or not is_lane:
+            total = self.post.take(4 * (chunk.stop - chunk.start), is_lent=False)
+            await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))
         if seat.slots:
             seat.slots.check()
         total = await keeper.stand(duty.number, duty.owners, total)
-        hashed = await self.post.work.add(chunk, xxh3_64_intdigest, total, duty.number)
-        self._hash ^= hashed
+        if not is_lane:
+            hashed = await self.post.work.add(chunk, xxh3_64_intdigest, total, duty.number)
+            self._hash ^= hashed
         return total
 
     def _conclude(self, error: Exception | None) -> None:

@@ -1,6 +1,6 @@
 """What the step loop asks of whatever sums a gradient over a job's workers."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 from msgspec import Struct
@@ -103,6 +103,9 @@ class Courier(Protocol):
 
 class Keeper(Protocol):
     """Makes an attempt mirrored: its result is one pod's sum, added in the order of the ranks."""
+
+    # In place of this worker's gradient: their sum, in order. The result is then not hashed.
+    terms: Sequence[Values] | None
 
     async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:
         """On a chunk's owner. Returns its pod's sum, or another's that is to stand for it."""

@@ -16,6 +16,7 @@ class Kind(IntEnum):
     FILLER = 4
     SIGNAL = 5
     # From a streaming pod to every worker: its vote on a step, and the pieces of its distance.
+    # A twinned pod's ballot says whether its predictions held.
     BALLOT = 6
     ON_TIME = 7
     LATE = 8
@@ -27,6 +28,8 @@ class Kind(IntEnum):
     BUFFERS = 12
     # From a streaming pod that waits for the others' before its update. It goes the same way.
     SUMMARY = 13
+    # In a twinned step, from a worker to one that predicts its gradient: the hash of that.
+    CLAIM = 14
 
     @cached_property
     def is_parcel(self) -> bool:
@@ -35,7 +38,7 @@ class Kind(IntEnum):
 
     @cached_property
     def is_streamed(self) -> bool:
-        return Kind.BALLOT <= self <= Kind.SETTLING or self >= Kind.BUFFERS
+        return Kind.BALLOT <= self <= Kind.SETTLING or Kind.BUFFERS <= self <= Kind.SUMMARY
 
 
 class Label(NamedTuple):

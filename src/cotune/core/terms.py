@@ -10,7 +10,7 @@ from typing import Any, Literal
 from msgspec import convert
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, REST, SAFE_BITS, Setting
+from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, REST, SAFE_BITS, TWIN, Setting
 from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, USUAL_TOLERANCE, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, as_typed
 from cotune.core.overrides import Overrides
@@ -108,6 +108,11 @@ class Limits:
         return bool(self.mirror) and self.can_mirror
 
     @property
+    def may_twin(self) -> bool:
+        """It needs no word, as the script sees an ordinary step, and all else is checked."""
+        return self.mirror is None and self.can_twin
+
+    @property
     def opens_coder(self) -> bool:
         return not self.is_pinned and self.min_bits is not None and self.min_bits <= MILD_BITS
 
@@ -149,7 +154,7 @@ class Limits:
             if not (has_floor or self.is_open_ended):
                 return False
         if setting.kind.repeats_compute:
-            return self.may_mirror
+            return self.may_twin if setting.kind.predicts else self.may_mirror
         if setting.kind.rests:  # Nothing shows what a rank's script would have done meanwhile.
             return self.rest
         return not (setting.kind.pods_differ and self.ban_on_streaming)
@@ -159,8 +164,9 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     """`spec` offers all that the job is able to run, and says what its optimizer and data are."""
     own, is_finite = spec.default, limits.is_finite
     exact = [it for it in spec.offered if it == Setting(FULL_BITS, it.accumulation)]
+    is_said = limits.mirror is not None
     is_free = not (limits.is_pinned or spec.why_unmirrored)
-    mirrored = (replace(it, landing=MIRROR) for it in exact if is_free)
+    mirrored = (replace(it, landing=way) for way in (MIRROR, TWIN) for it in exact if is_free)
     may_rest = not (limits.is_pinned or spec.never_rests)
     rested = (replace(it, landing=REST) for it in exact if may_rest)
     able = dict.fromkeys((*spec.offered, *mirrored, *rested))
@@ -169,7 +175,7 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
         spec,
         offered=tuple(offered),
         given=limits.typed,
-        could_mirror=limits.can_mirror and is_free and limits.mirror is None,
+        could_mirror=limits.can_mirror and is_free and not (limits.can_twin or is_said),
         even_shares=spec.even_shares or (limits.has_group and limits.may_mirror),
         finite=is_finite,
         fixed_batch=limits.max_accumulation is None,

@@ -51,6 +51,10 @@ class Parcels:
         labels = _labels(kind, self._plan.shards, *self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)
 
+    def held(self, stamp: Stamp, kind: Kind) -> list[Parcel]:
+        labels = _labels(kind, self._plan.shards, *self._plan.pods)
+        return [parcel for label in labels if (parcel := self._crossing.get(stamp, label))]
+
     def of_own_pod(self, stamp: Stamp, kind: Kind) -> list[Parcel | None]:
         labels = _labels(kind, self._plan.shards, self._pod)
         return [self._crossing.get(stamp, label) for label in labels]

@@ -9,12 +9,12 @@ import msgspec
 import numpy as np
 
 from cotune.codecs.spec import CodecSpec
-from cotune.collective import Report
+from cotune.collective import Attempt, Report
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers
+from cotune.collective.interface import Buffers, Keeper
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.core.errors import WeightsDiffer
-from cotune.core.labels import Label
+from cotune.core.labels import Kind, Label
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.transport.mesh import SILENT_TICKS, TICK_S
 from cotune.worker.context import Context
@@ -46,11 +46,11 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.core.round_pair import RoundPair
 from cotune.worker.core.send_rate import control_allowance, paced_grant
+from cotune.worker.kept_sums import KeptSums
 from cotune.worker.machine import Machine
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
-from cotune.worker.twin import Twin
 
 # It may raise `WeightsDiffer`.
 Voting = Coroutine[Any, Any, None]
@@ -157,6 +157,9 @@ class Rounds:
         self._held: Ready | None = None
         self._held_at = 0.0
         self._caster: asyncio.Task[None] | None = None
+        self._keeper: Keeper | None = None
+        # It is called once a pod's ballot has come.
+        self.on_ballot: Callable[[], object] = bool
         self._foreign_stamps: tuple[Stamp, ...] = ()
         self._verdict: asyncio.Future[Committed | None] | None = None
 
@@ -172,7 +175,7 @@ class Rounds:
         self._round = self._pair.whole
         self._parts = OwnParts(rank, parent, children)
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
-        self.mirror, self._twin = Mirror(plan, rank, decide), Twin(self.parcels, plan, rank)
+        self.mirror, self.sums = Mirror(plan, rank, decide), KeptSums(self.parcels, plan, rank)
         self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
         self.halting = Halting(self._neighbours, self.stamp.step)
@@ -223,16 +226,29 @@ class Rounds:
         self._perform(self._pair.ready(vote))
         return await self._verdict
 
-    def begin(self, spec: CodecSpec, in_one_trip: bool = False, mirrors: bool = False) -> None:
+    def begin(
+        self, spec: CodecSpec, in_one_trip: bool = False, keeper: Keeper | None = None
+    ) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
-        self._spec, self._final_tensors, self.mirrors = spec, 0, mirrors
+        self._spec, self._final_tensors, self._keeper = spec, 0, keeper
+        self.mirrors = bool(keeper and not self.trip)
         self._defers_last = spec.is_plain and self.plan.gradient_bytes <= _MOST_DEFERRED_BYTES
-        if mirrors:
-            self.parcels.in_use = True
-            self._twin.begin(self.stamp)
-        elif in_one_trip and self.exchange.can_keep(spec):
-            self.trip = Trip(self.parcels, self.plan, self._placement.rank, self.stamp)
+        self.parcels.in_use |= self.mirrors
+        if in_one_trip and self.exchange.can_keep(spec):
+            self.open_trip()
         self._begin_attempt(spec)
+
+    def open_trip(self) -> Trip:
+        """The step may then `cast` its vote before it begins its round."""
+        self.trip = Trip(self.parcels, self.plan, self._placement.rank, self.stamp)
+        self._caster, self.mirrors = None, False
+        return self.trip
+
+    def cast(self, own: Contribution, digest: int, attempt: Attempt | None = None) -> None:
+        assert self.trip
+        vote = vote_of(self.stamp, self._placement.rank, own, digest, NOTHING_SENT)
+        casting = self.trip.cast(vote, attempt, self._decide, self.may_vote)
+        self._caster = self._tasks.start(self._comparing(casting))
 
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
@@ -245,10 +261,8 @@ class Rounds:
         verdict = self._verdict = self._loop.create_future()
         self._ballot, self._held = (contribution, digest), None
         self.ready(self._tensors)
-        if trip := self.trip:
-            vote = vote_of(self.stamp, self._placement.rank, contribution, digest, NOTHING_SENT)
-            casting = trip.cast(vote, self._attempt, self._decide, self.may_vote)
-            self._caster = self._tasks.start(self._comparing(casting))
+        if (trip := self.trip) and not self._caster:
+            self.cast(contribution, digest, self._attempt)
         self._start_voter()
         commit = await verdict
         assert commit
@@ -342,6 +356,8 @@ class Rounds:
 
     def on_parcel(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
         self.parcels.add(Parcel(stamp, label, payload))
+        if label.kind is Kind.BALLOT:
+            self.on_ballot()
 
     def on_break(self, peer: int) -> None:
         """A streamed step has no attempt for this to spoil, but the peer may be lost."""
@@ -415,8 +431,8 @@ class Rounds:
         return bool(self.trip) or self._mirroring
 
     def _begin_attempt(self, spec: CodecSpec) -> None:
-        stamp, keeper = self._pair.stamp(self._in_pod), self._twin if self.mirrors else None
-        self._attempt = self.exchange.begin(stamp, spec, self.trip, keeper)
+        stamp = self._pair.stamp(self._in_pod)
+        self._attempt = self.exchange.begin(stamp, spec, self.trip, self._keeper)
 
     def _start_voter(self) -> None:
         assert self._ballot
@@ -461,7 +477,7 @@ class Rounds:
     def _spread_mirror(self) -> None:
         news, self.mirror.outbox = self.mirror.outbox, []
         self._perform([*news])
-        self._twin.serve(self.mirror.owed)
+        self.sums.serve(self.mirror.owed)
         self._news.set()
 
     def _perform(self, work: Work) -> None:
@@ -515,11 +531,12 @@ class Rounds:
             self.exchange.abort()
         if self.trip and commit.orders.mirrors:  # Its sum waits for no pod, and overwrites them.
             self.parcels.copy_own()
-        self._spec = self._ballot = self.trip = None
+        # Another pod may yet need this one's sum.
+        lag = (self.mirror.window + 1) * self.mirror.leads if self.mirrors else bool(self._keeper)
+        self._spec = self._ballot = self.trip = self._keeper = None
         self.troubled = False
-        lag = (self.mirror.window + 1) * (self.mirrors and self.mirror.leads)
         self.parcels.move_to(commit.stamp.step + 1, lag)
-        self._twin.forget(before=max(commit.stamp.step + 1 - lag, self.mirror.followed))
+        self.sums.forget(before=max(commit.stamp.step + 1 - lag, self.mirror.followed))
         if self._broken and self.parcels.in_use:
             self.worry()
         self._announce(commit)
@@ -530,7 +547,7 @@ class Rounds:
             self._announce(None)
             return
         if abort.why == SUMS_DIFFER:
-            self._twin.fetches = True
+            self.sums.source = self.plan.pod_of[self.plan.lead]
         else:
             self.worry()
         if self._leads or (self._in_pod and self._is_head):

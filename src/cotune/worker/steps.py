@@ -45,6 +45,7 @@ from cotune.worker.kinds.pod_round import PodRound
 from cotune.worker.kinds.step import Stepping, hand_up_backup
 from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.kinds.summing import Summing
+from cotune.worker.kinds.twinning import Twinning
 from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.recovery.busy_script import BusyScript
@@ -108,7 +109,7 @@ class Generation:
             STREAMED: self._streaming,
             RESTED: Summing(context, self._rounds),
             MIRRORED: Mirroring(context, self._rounds),
-            TWINNED: Summing(context, self._rounds),
+            TWINNED: Twinning(context, self._rounds),
         }
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None

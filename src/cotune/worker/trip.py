@@ -33,19 +33,19 @@ class Trip:
     async def cast(
         self,
         own: Ready,
-        attempt: Attempt,
+        attempt: Attempt | None,
         decide: Decide | None,
         may_vote: Callable[[], Awaitable[None]],
     ) -> None:
         """On a head it returns once the ballots are counted.
 
-        The vote waits for the payloads to leave, which costs no time. So it can tell how they
-        fared, and the lead decides on the next configuration as late as it can.
+        The vote waits for any attempt's payloads to leave, which costs no time. So it can tell how
+        they fared, and the lead decides on the next configuration as late as it can.
         """
         rank, pod = self._rank, self._plan.pod(self._rank)
-        transfer = await attempt.departed()
+        transfer = await attempt.departed() if attempt else None
         await may_vote()
-        votes = [replace(own, transfers=(transfer,) if transfer else ())]
+        votes = [replace(own, transfers=(transfer,)) if transfer else own]
         votes += [(await self._ballot_of(child)).vote for child in pod.children(rank, 0)]
         ballot, parent = Ballot(combine(votes)), pod.parent(rank, 0)
         if not (packed := ballots.pack(ballot, decide)):

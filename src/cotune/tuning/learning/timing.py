@@ -4,6 +4,7 @@
     streamed:  trip + crossing on time + max(compute + the rest of the step, late crossing)
     mirrored:  a lane's compute + the rest of the step + the crossing of any step that is redone
     rested:    the same, with a lane for each worker of the first pod
+    twinned:   compute, slowed by the twins and the trip + update + the crossing of any miss
 
 A crossing takes its round trips, and then its bytes' time on the link. A rung that has not been run
 is scaled from the nearest that has, by its bytes and its coding as workers timed it.
@@ -101,6 +102,8 @@ class Timing(Struct, array_like=True):
     redone_bytes: float = 0.0
     # Whether the last step was such a one.
     kept_off: bool = False
+    # A twinned step before its update, over its own passes. Twins may have cores of their own.
+    twinned: Mean = field(default_factory=Mean)
 
     @property
     def is_measured(self) -> bool:
@@ -152,13 +155,13 @@ class Timing(Struct, array_like=True):
             is_capped = capped_s > _CAPPED_SHARE * step.step_s + _TICK_S
             self.patience = Mean(self._patience_after(step.step_s, waited_s) * (not is_capped), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
-        batches *= repeats(spec, setting.kind)
+        batches *= 1 if setting.kind.predicts else repeats(spec, setting.kind)
         # A step that had to sum after all may not have repeated its compute.
         if not (keeps_off and sent and self.micro_batch_s):
             _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
             if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
                 self.micro_batch_s = {setting.accumulation: own}
-            _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
+            _warmly(self.usual_micro_batch_s, min(parts.compute_s, step.compute_s) / batches)
         memory = _MEMORY_ROUNDS if keeps_off else _REDONE_ROUNDS
         self.redone_bytes += (keeps_off * sent - self.redone_bytes) / memory
         _warmly(self.update_s, parts.update_s)
@@ -167,7 +170,7 @@ class Timing(Struct, array_like=True):
             STREAMED: self._observe_streamed,
             MIRRORED: self._observe_off_spine,
             RESTED: self._observe_off_spine,
-            TWINNED: self._observe_off_spine,
+            TWINNED: self._observe_twinned,
         }[setting.kind]
         observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
 
@@ -178,6 +181,14 @@ class Timing(Struct, array_like=True):
         # One long stall must not send the job to the link.
         most_s = 2 * self.off_spine_s.value + step.compute_s if self.off_spine_s.count else math.inf
         _warmly(self.off_spine_s, min(rest_s, most_s))
+
+    def _observe_twinned(
+        self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
+    ) -> None:
+        if step.compute_s > 0:
+            slowdown = (step.step_s - parts.update_s - crossing.bytes_s) / step.compute_s
+            usual = self.twinned.value if self.twinned.count else repeats(spec, step.setting.kind)
+            _warmly(self.twinned, min(max(slowdown, 1.0), 2 * usual))  # As above.
 
     def _observe_streamed(
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
@@ -218,7 +229,7 @@ class Timing(Struct, array_like=True):
             STREAMED: self._streamed,
             MIRRORED: self._off_spine,
             RESTED: self._off_spine,
-            TWINNED: self._off_spine,
+            TWINNED: self._twinned,
         }
         for kind, cost in costs.items():
             if (where := grid.of_kind[kind]).any():
@@ -265,6 +276,14 @@ class Timing(Struct, array_like=True):
             0 * compute_s,
             np.where(grid.rests, 0.0, self.redone_bytes),
         )
+
+    def _twinned(self, grid: Grid, spec: JobSpec, lane_s: Reals) -> Times:
+        """Until it is measured, twins are taken to share their workers' cores."""
+        own_s = lane_s / _lane(spec, min(spec.pod_sizes.values(), default=0))
+        times = self._off_spine(grid, spec, np.maximum(lane_s, own_s + self.round_trip_s / 2))
+        if not self.twinned.count:
+            return times
+        return times._replace(own_s=own_s * self.twinned.value + _or_zero(self.update_s))
 
     @property
     def pace(self) -> float:
@@ -360,7 +379,10 @@ def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | 
 def repeats(spec: JobSpec, kind: StepKind) -> int:
     """How many ranks' micro-batches the busiest worker computes."""
     sizes = [size for pod, size in spec.pod_sizes.items() if pod == spec.first_pod and kind.rests]
-    lanes = min(sizes or spec.pod_sizes.values(), default=0) * kind.keeps_off_spine
+    return _lane(spec, min(sizes or spec.pod_sizes.values(), default=0) * kind.keeps_off_spine)
+
+
+def _lane(spec: JobSpec, lanes: int) -> int:
     return math.ceil(spec.workers / lanes) if lanes else 1
 
 

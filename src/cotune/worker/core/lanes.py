@@ -1,4 +1,4 @@
-"""Who computes what in a mirrored step.
+"""Who computes what in a mirrored or twinned step.
 
 A rank's micro-batches are its *place*. Every pod splits the places into the same *lanes*, one for
 each worker of the smallest pod, so that all pods add the same numbers in the same order.
@@ -23,3 +23,12 @@ def places_by_rank(
         lanes[lightest].append(rank)
         loads[lightest] += quotas[rank] if quotas else 1
     return {rank: tuple(sorted(lane_of.get(rank, ()))) for rank in participants}
+
+
+@lru_cache(8)
+def predictors(
+    participants: tuple[int, ...], quotas: tuple[int, ...], pods: tuple[int, ...], rank: int
+) -> tuple[int, ...]:
+    """The other workers that have this rank's place in their lanes."""
+    lanes = places_by_rank(participants, quotas, pods)
+    return tuple(other for other, lane in lanes.items() if rank in lane and other != rank)

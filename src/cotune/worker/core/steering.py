@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import HALF_BITS, Setting
 from cotune.core.jobs import JobSpec
+from cotune.core.kinds import StepKind
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
 from cotune.worker.core.packing import PackingChoice
@@ -86,7 +87,7 @@ class Steering:
             quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
             accumulation = math.ceil(self._redone / self._workers)
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
-        elif setting.kind.repeats_compute and may_mirror and self._can_mirror:
+        elif setting.kind.repeats_compute and may_mirror and self._can_repeat(setting.kind):
             quotas = self._quotas.of_redone(setting.accumulation * self._workers)
             orders = replace(orders, quotas=quotas, timed=self._times(now), mirrors=True)
         elif self._elastic:
@@ -106,11 +107,11 @@ class Steering:
     def _times(self, now: float) -> bool:
         return self.spec.mode != "observe" and self._quotas.wants_timing(now)
 
-    @property
-    def _can_mirror(self) -> bool:
+    def _can_repeat(self, kind: StepKind) -> bool:
         """No other worker could take over the lane of one that crawls."""
         sizes = Counter(self._active_pods)
-        is_even = len(set(sizes.values())) == 1 and sizes.total() == self._workers
+        is_whole = sizes.total() == self._workers
+        is_even = is_whole and (kind.predicts or len(set(sizes.values())) == 1)
         is_able = is_even or (self._elastic and not self._quotas.is_even)
         return is_able and len(sizes) > 1 and not (self.spec.why_unmirrored or self.far_slower)
 

@@ -1,6 +1,5 @@
 """A mirrored step: every pod computes the whole batch, and only a hash of its sum crosses."""
 
-from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,9 +9,9 @@ from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.mirror import UNLIKE
 from cotune.worker.core.round_messages import Orders
-from cotune.worker.kinds.step import Decided, contribute
+from cotune.worker.kinds.step import Decided, contribute, decide
 from cotune.worker.kinds.summing import Summing
-from cotune.worker.rounds import Rounds, as_commit
+from cotune.worker.rounds import Rounds
 from cotune.worker.trainer import Applied, Assignment, Commit
 
 
@@ -28,20 +27,19 @@ class Mirroring(NamedTuple):
             return await Summing(*self).step(assignment, orders, digest, pod_digest)
         await broadcast_buffers(context, rounds)
         context.trainer.sums_in_bf16, plan = False, rounds.plan
-        rounds.begin(FP32, mirrors=True)
+        rounds.sums.begin(rounds.stamp, keeps=rounds.mirror.leads)
+        rounds.begin(FP32, keeper=rounds.sums)
         given = assignment, orders, rounds.ready, rounds.exchange.take_transfer
         own = await contribute(context, rounds, *given)
-        contributed = rounds.clock()
-        verdict, foreign_stamps, vote = await rounds.settle(own, digest)
-        ranks = tuple(sorted(plan.pod(plan.lead).ranks))
-        commit = replace(as_commit(verdict, ranks), ranks=ranks)
-        if vote:  # It is of one pod's lanes, and is to stand for all workers.
+        step = await decide(rounds, own, digest, self._apply)
+        if vote := step.vote:  # It is of one pod's lanes, and is to stand for all workers.
             lanes = min(len(pod.ranks) for pod in plan.pods.values())
             all_s, paces = vote.all_compute_s * len(plan.ranks) / lanes, rounds.mirror.take_paces()
             vote = replace(vote, all_compute_s=all_s, paces=paces)
-        busy_s = own.compute_s + rounds.clock() - contributed
-        return Decided(verdict, foreign_stamps, partial(self._apply, commit), busy_s, vote)
+        return step._replace(vote=vote)
 
     async def _apply(self, commit: Commit) -> Applied:
-        applied = await self.context.trainer.apply(commit)
+        plan = self.rounds.plan
+        ranks = tuple(sorted(plan.pod(plan.lead).ranks))
+        applied = await self.context.trainer.apply(replace(commit, ranks=ranks))
         return replace(applied, no_mirror=UNLIKE) if self.rounds.mirror.is_unlike else applied

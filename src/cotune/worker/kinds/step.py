@@ -10,12 +10,8 @@ from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
-from cotune.worker.rounds import Rounds
-from cotune.worker.trainer import (
-    Applied,
-    Assignment,
-    Contribution,
-)
+from cotune.worker.rounds import Rounds, as_commit
+from cotune.worker.trainer import Applied, Assignment, Commit, Contribution
 
 
 class Decided(NamedTuple):
@@ -64,6 +60,20 @@ async def contribute(
     hand_up_backup(context, rounds)
     pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())
+
+
+async def decide(
+    rounds: Rounds,
+    own: Contribution,
+    digest: int,
+    apply: Callable[[Commit], Awaitable[Applied]],
+    contributed_at: float | None = None,
+) -> Decided:
+    """Ends the round that was begun, for workers that hold one model."""
+    since = rounds.clock() if contributed_at is None else contributed_at
+    verdict, foreign_stamps, vote = await rounds.settle(own, digest)
+    commit, waited_s = as_commit(verdict, sorted(rounds.plan.ranks)), rounds.clock() - since
+    return Decided(verdict, foreign_stamps, partial(apply, commit), own.compute_s + waited_s, vote)
 
 
 def hand_up_backup(context: Context, rounds: Rounds) -> None:

@@ -1,6 +1,5 @@
 """A step of workers that hold one model: all their gradients are summed, and the lead commits."""
 
-from functools import partial
 from typing import NamedTuple
 
 from cotune.codecs.ladder import spec_of
@@ -8,11 +7,9 @@ from cotune.codecs.spec import FP32
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Orders
-from cotune.worker.kinds.step import Decided, contribute
-from cotune.worker.rounds import Rounds, as_commit
-from cotune.worker.trainer import (
-    Assignment,
-)
+from cotune.worker.kinds.step import Decided, contribute, decide
+from cotune.worker.rounds import Rounds
+from cotune.worker.trainer import Assignment
 
 
 class Summing(NamedTuple):
@@ -30,8 +27,4 @@ class Summing(NamedTuple):
         trainer.sums_in_bf16 = spec != FP32
         rounds.begin(spec, in_one_trip=True)
         own = await contribute(context, rounds, assignment, orders, rounds.ready)
-        contributed = rounds.clock()
-        verdict, foreign_stamps, vote = await rounds.settle(own, digest)
-        commit, busy_s = as_commit(verdict, sorted(rounds.plan.ranks)), rounds.clock() - contributed
-        apply = partial(trainer.apply, commit)
-        return Decided(verdict, foreign_stamps, apply, own.compute_s + busy_s, vote)
+        return await decide(rounds, own, digest, trainer.apply)

@@ -306,7 +306,8 @@ class JobLead:
                 self._course.regroup("rejoined", "the optimizer needs one model")
         if cause := applied.no_mirror:
             # A script that minds others' micro-batches would mind them as much if those rested.
-            spec = steering.spec if cause == UNLIKE else steering.spec.without_rest()
+            minds_passes = cause != UNLIKE and not setting.kind.predicts
+            spec = steering.spec.without_rest() if minds_passes else steering.spec
             if spec.may_mirror or spec.offered != steering.spec.offered:
                 _log.warning("the job mirrors no more, as %s", cause)
                 steering.spec = spec.without_mirroring(cause)

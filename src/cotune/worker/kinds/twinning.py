@@ -1,0 +1,178 @@
+"""A twinned step: a summed one, in which checked predictions stand for other pods' gradients.
+
+Each worker sends the hash of its own gradient to those who predict it, and its pod's ballot crosses
+as in any step of one trip. Both travel while the twins compute. Each pod then tells all whether its
+predictions had those hashes, and goes one of three ways:
+
+- They had, so it adds them up and commits, with no wait for the other pods' word.
+- They had not, but another pod's had. It takes the sum of the first such pod.
+- No pod's had. All exchange their own gradients.
+
+journal/twinned-rounds.md has the other designs.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from cotune.codecs.spec import FP32
+from cotune.core.configuration import Stamp
+from cotune.core.gradients import Values
+from cotune.core.labels import Kind, Label
+from cotune.worker.broadcast import broadcast_buffers
+from cotune.worker.context import Context
+from cotune.worker.core.lanes import predictors
+from cotune.worker.core.round_messages import Orders
+from cotune.worker.kinds.step import Decided, contribute, decide
+from cotune.worker.kinds.summing import Summing
+from cotune.worker.rounds import Rounds
+from cotune.worker.trainer import Applied, Assignment, Commit
+from cotune.worker.trip import Trip
+
+# So many misses among so many steps end twinning. A miss costs about three packed sums.
+MOST_MISSES, _AMONG_STEPS = 4, 12
+MISPREDICTED = (
+    "its twins get other gradients than the ranks that they stand for, as with unlike processors "
+    "or thread counts, or a pass that depends on what only its own process holds"
+)
+# To hash more would hold up the sockets.
+_MOST_INLINE_BYTES = 1 << 25
+# In a `VOTE`'s label, beside the ballot's 0.
+_OF_CHECK = 1
+
+
+class _Claim(NamedTuple):
+    """What a rank says of its gradient."""
+
+    digest: int
+    hint: bytes
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_claim = msgspec.msgpack.Decoder(_Claim).decode
+_decode_miss = msgspec.msgpack.Decoder(str).decode
+
+
+async def _digest(values: Values) -> int:
+    if values.nbytes <= _MOST_INLINE_BYTES:
+        return xxh3_64_intdigest(values.data)
+    return await asyncio.to_thread(xxh3_64_intdigest, values.data)
+
+
+class Twinning:
+    """Lasts one generation. A *miss* is the reason why a pod's predictions failed, or is empty."""
+
+    def __init__(self, context: Context, rounds: Rounds) -> None:
+        self._context, self._rounds, self._rank = context, rounds, context.placement.rank
+        self._misses: deque[str] = deque(maxlen=_AMONG_STEPS)
+        # The last step, while some pod's word on it is missing.
+        self._open: Stamp | None = None
+        # The trainer has yet to hear of a miss.
+        self._missed = False
+        rounds.on_ballot = self._follow_up
+
+    async def step(
+        self, assignment: Assignment, orders: Orders, digest: int, pod_digest: int
+    ) -> Decided:
+        context, rounds = self._context, self._rounds
+        if not assignment.twinned:
+            return await Summing(context, rounds).step(assignment, orders, digest, pod_digest)
+        await broadcast_buffers(context, rounds)
+        context.trainer.sums_in_bf16, trip, stamp = False, rounds.open_trip(), rounds.stamp
+        given = assignment, orders, lambda _: None, rounds.exchange.take_transfer
+        own = await contribute(context, rounds, *given)
+        contributed, gradient = rounds.clock(), context.trainer.gradient
+        rounds.cast(own, digest)
+        claim = _Claim(await _digest(gradient), own.hint)
+        claims = await self._swap_claims(trip, assignment, claim)
+        claimed = rounds.clock()
+        hints = {rank: its.hint for rank, its in claims.items()}
+        predicted = await context.trainer.predictions(hints) if claims else {}
+        miss, checked = await self._check(claims, predicted), rounds.clock()
+        if await self._tell_pods(trip, stamp, miss):
+            await self._begin_without_twins(stamp)
+        else:
+            lane = {self._rank: gradient, **predicted} if claims else {}
+            rounds.sums.begin(stamp, True, [lane[it] for it in sorted(lane)])
+            rounds.begin(FP32, keeper=rounds.sums)
+        step = await decide(rounds, own, digest, self._apply, contributed)
+        self._open = stamp
+        self._follow_up()
+        if vote := step.vote:  # The wait for this worker's twins counts as every worker's compute.
+            all_s = vote.all_compute_s + (checked - claimed) * len(assignment.participants)
+            until_s = (
+                own.compute_s + claimed - contributed + (rounds.clock() - checked) * bool(miss)
+            )
+            vote = replace(vote, all_compute_s=all_s, compute_and_spine_s=until_s)
+        return step._replace(vote=vote)
+
+    async def _swap_claims(
+        self, trip: Trip, assignment: Assignment, own: _Claim
+    ) -> dict[int, _Claim]:
+        rank, ranks = self._rank, assignment.predicts
+        for taker in predictors(assignment.participants, assignment.quotas, assignment.pods, rank):
+            trip.send(Label(Kind.CLAIM, rank, taker), _encode(own))
+        return {it: _decode_claim(await trip.receive(Label(Kind.CLAIM, it, rank))) for it in ranks}
+
+    async def _check(self, claims: Mapping[int, _Claim], predicted: Mapping[int, Values]) -> str:
+        if predicted.keys() != claims.keys():
+            return self._context.trainer.no_twin or "a twin gave no prediction"
+        for rank, claim in claims.items():
+            if await _digest(predicted[rank]) != claim.digest:
+                return MISPREDICTED
+        return ""
+
+    async def _tell_pods(self, trip: Trip, stamp: Stamp, miss: str) -> str:
+        """Returns the miss of this worker's pod."""
+        rank, parcels, plan = self._rank, self._rounds.parcels, self._rounds.plan
+        for child in plan.pod(rank).children(rank, 0):
+            theirs = _decode_miss(await trip.receive(Label(Kind.VOTE, child, rank, _OF_CHECK)))
+            miss = miss or theirs
+        if (parent := plan.pod(rank).parent(rank, 0)) is None:
+            parcels.post(stamp, [(Kind.BALLOT, 0, _encode(miss))])
+        else:
+            trip.send(Label(Kind.VOTE, rank, parent, _OF_CHECK), _encode(miss))
+        (word,) = await parcels.gather(stamp, Kind.BALLOT, [plan.pod_of[rank]])
+        return _decode_miss(word.payload)
+
+    async def _begin_without_twins(self, stamp: Stamp) -> None:
+        rounds = self._rounds
+        await rounds.parcels.gather(stamp, Kind.BALLOT, rounds.plan.pods)
+        if (source := _source(self._misses_of(stamp))) is None:
+            return rounds.begin(FP32)
+        rounds.sums.begin(stamp, False, (), source)
+        return rounds.begin(FP32, keeper=rounds.sums)
+
+    def _misses_of(self, stamp: Stamp) -> dict[int, str]:
+        """By pod, of those that have said."""
+        held = self._rounds.parcels.held(stamp, Kind.BALLOT)
+        return {it.label.origin: _decode_miss(it.payload) for it in held}
+
+    def _follow_up(self) -> None:
+        """Once this pod has committed and all have said: sends its sum to those that lack it."""
+        if not self._open:
+            return
+        misses, step = self._misses_of(self._open), self._open.step
+        if len(misses) < len(self._rounds.plan.pods):
+            return
+        if _source(misses) == self._context.placement.pod:
+            self._rounds.sums.serve({pod: step for pod, miss in misses.items() if miss})
+        self._misses.append(max(misses.values(), key=lambda it: (it not in ("", MISPREDICTED), it)))
+        self._open, self._missed = None, self._missed or any(misses.values())
+
+    async def _apply(self, commit: Commit) -> Applied:
+        missed, self._missed = self._missed, False
+        applied = await self._context.trainer.apply(replace(commit, missed=missed))
+        misses = [it for it in self._misses if it]
+        if len(misses) < MOST_MISSES or applied.no_mirror:
+            return applied
+        return replace(applied, no_mirror=misses[-1])
+
+
+def _source(misses: Mapping[int, str]) -> int | None:
+    return min((pod for pod, miss in misses.items() if not miss), default=None)
