@@ -3,20 +3,22 @@
     python benchmarks/large_step.py ddp 16 2 0.35:split
     python benchmarks/large_step.py ddp 16 16@../old/src --tensors 30000 --repeats 3
     python benchmarks/large_step.py ddp 16 --loop lightning
-    python benchmarks/large_step.py 2.7 --parts --millions 375 --workers 8 --steps 20 --kill 3 12
+    python benchmarks/large_step.py 16 32:mirror --parts --millions 375 --workers 8 --kill 3 8
 
 A contender is `alone`, `ddp`, `ddp16` (with the bf16 hook), a pin's bits, or `joint` (default
-options, which needs `--cluster`). `@FOLDER` takes cotune from another version's source. Only the
-exchange, clipping and a fused AdamW take time. The default needs 18 GB.
+options, which needs `--cluster`). `16:packed` packs however fast the link is. `@FOLDER` takes
+cotune from another version's source. Only the exchange, clipping and a fused AdamW take time. The
+default needs 18 GB.
 
 On several hosts, run one command on each, with `--hosts` and its own `--place`. Each prints its
 own workers' figures. Times are medians over steps: `wall_s` of the slowest worker, and `cpu_s` the
 workers' mean. A page that n workers share counts as 1/n in `peak_mb`. It fails if the weights did
 not move, or differ between the workers that are left. Without `--cluster`, `--kill` must leave more
-than half of them.
+than half of them. To bring a fault of your own, name machine -1, and wait for the line that says
+that the timed steps have ended.
 
-`memory_s` is the time that the step's least passes over memory take at the measured speed.
-`roofline_s` is the longest of that, and the times of its nominal bytes on the measured links.
+`roofline_s` is the longest of the limits that memory, processors, a host's link and the spine set,
+at their measured speeds. With `--parts`, the first host also prints where the step's time goes.
 `--tenant` fills part of a spine that you have limited yourself.
 """
 
@@ -30,11 +32,14 @@ import tempfile
 import time
 from datetime import timedelta
 from itertools import count, pairwise
+from math import inf
 from pathlib import Path
 from statistics import fmean, median
 from threading import Thread
 
+import large_step_limits as limits
 import large_step_parts as parts
+import large_step_timeline as timeline
 from step import be_a_tenant, new_ticket
 from torch.distributed import DistStoreError, TCPStore
 
@@ -44,6 +49,7 @@ WARM_UP = 3
 # For all alike: freed gradients stay in the heap, or page faults would be most of a backward pass.
 MALLOC = {"MALLOC_TRIM_THRESHOLD_": 1 << 34, "MALLOC_MMAP_THRESHOLD_": 1 << 25}
 STOCK_BITS = {"alone": 32, "ddp": 32, "ddp16": 16}
+WAYS = {"mirror": "mirrored"} | dict.fromkeys(["on-time", "split", "late"], "streamed")
 
 
 class Worker:
@@ -84,16 +90,17 @@ class Worker:
         if len(cores) >= options.workers:
             os.sched_setaffinity(self.process.pid, [cores[place]])
 
-    def marks(self):
+    def marks(self, first=0, last=inf):
         lines = self._path.read_text().split("\n")[:-1]
-        return [json.loads(line) for line in lines if line.startswith('{"step"')]
+        marks = (json.loads(line) for line in lines if line.startswith('{"step"'))
+        return [mark for mark in marks if first <= mark["step"] <= last]
 
     def last(self):
         return (self.marks() or [{"step": 0}])[-1]
 
     def spent(self, key, first, last):
         """In each step after `first`, up to `last`."""
-        marks = [mark[key] for mark in self.marks() if first <= mark["step"] <= last]
+        marks = [mark[key] for mark in self.marks(first, last)]
         return [after - before for before, after in pairwise(marks)]
 
     def peak_mb(self):
@@ -107,20 +114,23 @@ class Worker:
         self.process.wait()
 
 
-def wait_for(workers, options):
-    """Returns those that are left once they have taken the last step."""
-    (victim, fatal_step), deadline = options.kill, time.monotonic() + options.timeout
-    while not all("sum" in worker.last() for worker in workers):
-        doomed = [worker for worker in workers if worker.machine == victim]
-        if doomed and doomed[0].last()["step"] >= fatal_step:
-            time.sleep(median(doomed[0].spent("wall_s", 1, fatal_step)) / 2)
-            for worker in doomed:
-                worker.process.kill()
-            workers = [worker for worker in workers if worker not in doomed]
+def wait_for(workers, step, options):
+    deadline = time.monotonic() + options.timeout
+    while any(worker.last()["step"] < step for worker in workers):
         if time.monotonic() > deadline or any(it.process.poll() is not None for it in workers):
             raise SystemExit("a worker failed or hung")
-        time.sleep(0.1)
-    return workers
+        time.sleep(0.2)
+
+
+def outlast_fault(workers, options):
+    """Kills a machine's workers in the middle of a step, and returns the others."""
+    print("the timed steps have ended", flush=True)
+    victim, step = options.kill
+    if doomed := [worker for worker in workers if worker.machine == victim]:
+        time.sleep(median(doomed[0].spent("wall_s", 1, step)) / 2)
+    for worker in doomed:
+        worker.process.kill()
+    return [worker for worker in workers if worker not in doomed]
 
 
 def figures(workers, options):
@@ -134,80 +144,83 @@ def figures(workers, options):
     }
     if steady < last:
         after = [worker.spent("wall_s", steady, last) for worker in workers]
-        row |= {"longest_step_s": max(map(max, after)), "wall_after_s": max(map(median, after))}
+        row["longest_step_s"] = max(map(max, after))
+        row["last_steps_s"] = max(median(its[-3:]) for its in after)
     return row | {"peak_mb": max(worker.peak_mb() for worker in workers)}
 
 
-def sums_of_all(options, store, port, sums):
-    """Waits a while for each host. One may have been destroyed."""
-    store.set(f"{port}/{options.place}", json.dumps(sums))
+def from_all_hosts(options, store, name, own):
+    """Their lists, end to end. Waits a while for each, as one may have been destroyed."""
+    store.set(f"{name}/{options.place}", json.dumps(own))
+    found = []
     for host in range(len(options.hosts)):
         try:
-            store.wait([f"{port}/{host}"], timedelta(seconds=60 if sums else 3600))
-            sums = sums + json.loads(store.get(f"{port}/{host}"))
+            store.wait([f"{name}/{host}"], timedelta(seconds=30 if own else 3600))
+            found += json.loads(store.get(f"{name}/{host}"))
         except DistStoreError:
             print(f"{options.hosts[host]} gave no answer", file=sys.stderr)
-    return set(sums)
+    return found
 
 
 def launch(options, contender, store, port):
-    """This host's figures; none if all its workers were killed."""
+    """This host's figures, and all hosts' marks of the timed steps. None if its workers died."""
     if options.place == 0:
         store.set(f"{port}/ticket", new_ticket(options.cluster))
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "ticket").write_bytes(store.get(f"{port}/ticket"))
-        places = range(options.workers)
+        places, last = range(options.workers), WARM_UP + options.steps
         started = [Worker(options, contender, place, port, Path(folder)) for place in places]
         try:
-            workers = wait_for(started, options)
+            wait_for(started, steady := min(options.kill[1], last), options)
+            own = [it.marks(WARM_UP, steady) for it in started]
+            marks = from_all_hosts(options, store, f"{port}/marks", own)
+            workers = outlast_fault(started, options) if steady < last else started
+            wait_for(workers, last, options)
             row = figures(workers, options) if workers else None
-            sums = sums_of_all(options, store, port, [worker.last()["sum"] for worker in workers])
+            sums = from_all_hosts(options, store, port, [it.last()["sum"] for it in workers])
             has_moved = all(worker.last()["moved"] for worker in workers)
         finally:
             for worker in started:
                 worker.process.send_signal(signal.SIGSTOP)  # So that none logs the others' end.
             for worker in started:
                 worker.kill()
-    if not has_moved or (contender != "alone" and len(sums) > 1):
+    if not has_moved or (contender != "alone" and len(set(sums)) > 1):
         raise SystemExit(f"{contender}: the weights did not move, or differ by rank")
-    return row
+    return row and (row | {"equal_workers": len(sums)}, marks)
 
 
 def measure_speeds(options, store):
-    """Bytes a second: of each core's memory, to a host of this pod, and over the whole spine."""
+    """Bytes a second: of each core's memory, to a host of this pod, and sealed over the spine."""
     hosts, place, port = options.hosts, options.place, options.port - 1
-    speeds = {"memory": parts.memory_speed(min(options.workers, len(os.sched_getaffinity(0))))}
-    if len(hosts) < options.pods or len(hosts) == 1:
-        return speeds
 
     def mean_of_hosts(name, own):
-        store.set(f"{name}/{place}", str(own))
-        return fmean(float(store.get(f"{name}/{host}")) for host in range(len(hosts)))
+        return fmean(from_all_hosts(options, store, name, [own]))
 
-    parts.serve_probes(hosts[place], port)
+    cores = min(options.workers, len(os.sched_getaffinity(0)))
+    speeds = {"memory": mean_of_hosts("memory", limits.memory_speed(cores))}
+    if len(hosts) < options.pods or len(hosts) == 1:
+        return speeds
+    limits.serve_probes(hosts[place], port)
     each = len(hosts) // options.pods
     peers = {"pod": place - place % each + (place + 1) % each, "spine": (place + each) % len(hosts)}
     for link, peer in peers.items():
         if peer != place:
             mean_of_hosts(f"before {link}", 0)
-            speed = mean_of_hosts(link, parts.link_speed(hosts[peer], port))
-            speeds[link] = speed * (each if link == "spine" else 1)
+            speed, of_core = limits.link_speed(hosts[peer], port, link == "spine")
+            speeds[link] = mean_of_hosts(link, speed) * (each if link == "spine" else 1)
+            speeds[f"{link} core"] = mean_of_hosts(f"{link} core", of_core)
     return speeds
 
 
 def rooflines(options, contender, speeds):
-    name, values = contender.partition("@")[0].partition(":")[0], options.millions * 1e6
+    name, _, way = contender.partition("@")[0].partition(":")
     bits = SAFE_BITS if name == "joint" else STOCK_BITS.get(name) or float(name)
-    moved = {
-        "memory": parts.step_bytes(bits, options.machine_size),
-        "pod": max(bits, 16) / 4 * (1 - options.pods / len(options.hosts)),
-        "spine": bits / 4 * (1 - 1 / options.pods),
-    }
-    seconds = {f"{way}_s": values * moved[way] / speed for way, speed in speeds.items()}
-    return seconds | {"roofline_s": max(seconds.values())}
+    kind = WAYS.get(way, "coded" if bits < 16 else "plain")
+    sizes = options.workers, options.machine_size, options.pods, len(options.hosts)
+    return limits.rooflines(options.millions * 1e6, kind, bits, speeds, *sizes)
 
 
-def show(options, contender, row, speeds):
+def show(options, contender, row, marks, speeds):
     shown = (f"{key} {value:.4g}" for key, value in row.items() if key not in parts.PARTS)
     print(f"{contender}: {', '.join(shown)}", flush=True)
     if not options.parts:
@@ -221,6 +234,12 @@ def show(options, contender, row, speeds):
     )
     rest = row["cpu_s"] - sum(map(row.get, parts.PARTS))
     print(f"  processor ms (of its bytes): {', '.join(shown)}, the rest {1e3 * rest:.0f}")
+    if options.place == 0:
+        print(*timeline.table(marks, options.workers), sep="\n")
+        size, speed = timeline.gateways_speed(marks, options.pods)
+        print(f"  a pod sends {size / 1e6:.1f} MB a step")
+        if speed and "spine" in speeds:
+            print(f"  at {speed / 1e9:.3g} GB/s, or {speed / speeds['spine']:.2f} of sealed TCP")
     print(f"  wall over roofline: {row['wall_s'] / row['roofline_s']:.2f}", flush=True)
 
 
@@ -265,9 +284,9 @@ def main():
     print("GB/s:", ", ".join(f"{way} {it / 1e9:.3g}" for way, it in speeds.items()), flush=True)
     rows, ports = {contender: [] for contender in options.contenders}, count(options.port + 1, 2)
     for contender in options.contenders * options.repeats:
-        if row := launch(options, contender, store, next(ports)):
-            rows[contender].append(row := row | rooflines(options, contender, speeds))
-            show(options, contender, row, speeds)
+        if found := launch(options, contender, store, next(ports)):
+            rows[contender].append(row := found[0] | rooflines(options, contender, speeds))
+            show(options, contender, row, found[1], speeds)
     ratios = {
         f"{name}_{key}_over_ddp": round(
             median(row[key] for row in its) / median(row[key] for row in rows["ddp"]), 2

@@ -1,20 +1,11 @@
-"""The parts of large_step.py's step, and the limits of memory and links beside which they stand."""
+"""The parts of large_step.py's step, and the processor time that each takes."""
 
-import socket
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pkgutil import resolve_name
-from statistics import fmean
-from threading import Lock, Thread, local
+from threading import Lock, local
 
-import numpy as np
-
-from cotune.codecs.kernels import add_up
-
-# Bytes that must pass through memory for each value: on every worker, to make its gradient and
-# halve it; and once on each machine, to sum, exchange, clip, update and hash, uncoded or coded.
-EACH_BYTES, UNCODED_BYTES, CODED_BYTES = 12, 52, 80
 # Each part's functions, and the bytes that it moves for a value below 32 bits, under a Job: on
 # every worker, once on each machine, and once in each pod.
 PARTS = {
@@ -23,6 +14,8 @@ PARTS = {
     "add": (["cotune.collective.reducer:add_up", "cotune.collective.spine:add_up"], 2, 4, 4),
     "code": (["cotune.codecs.bounded.coder:BoundedCoder.encode"], 0, 0, 12),
     "decode": (["cotune.codecs.bounded.coder:BoundedCoder.finish"], 0, 0, 4),
+    "pack": (["cotune.codecs.floating:FloatCoder.encode"], 0, 0, 4),
+    "unpack": (["cotune.codecs.floating:FloatCoder.finish"], 0, 0, 6),
     "stream": (
         ["cotune.codecs.streaming:Stream.code", "cotune.codecs.streaming:Stream.land"],
         0,
@@ -41,7 +34,12 @@ PARTS = {
         0,
     ),
 }
-PROBE_S, PROBE_CONNECTIONS = 3, 4
+
+
+def wrap(path, wrapper):
+    owner, _, name = path.rpartition("." if "." in path.partition(":")[2] else ":")
+    owner = resolve_name(owner)
+    setattr(owner, name, wrapper(getattr(owner, name)))
 
 
 def time_parts():
@@ -64,63 +62,10 @@ def time_parts():
     for part, (paths, *_) in PARTS.items():
         spent[part] = 0
         for path in paths:
-            owner, _, name = path.rpartition("." if "." in path.partition(":")[2] else ":")
-            owner = resolve_name(owner)
-            setattr(owner, name, timed(part, getattr(owner, name)))
+            wrap(path, partial(timed, part))
     return spent
 
 
 def part_bytes(part, machine_size, pod_size):
     _, each, machine, pod = PARTS[part]
     return each + machine / machine_size + pod / pod_size
-
-
-def step_bytes(bits, machine_size):
-    return EACH_BYTES + (CODED_BYTES if bits < 16 else UNCODED_BYTES) / machine_size
-
-
-def memory_speed(threads):
-    """Bytes a second that each of so many cores reads and writes, when all add at once."""
-
-    def add(arrays):
-        began = time.thread_time()
-        for _ in range(3):
-            add_up([arrays[0].data, arrays[1].data], arrays[0])
-        return 9 * arrays[0].nbytes / (time.thread_time() - began)
-
-    arrays = [np.ones((2, 1 << 26), np.float32) for _ in range(threads)]
-    with ThreadPoolExecutor(threads) as pool:
-        return fmean(pool.map(add, arrays))
-
-
-def serve_probes(host, port):
-    """Takes in whatever `link_speed` sends."""
-
-    def drain(connection, room):
-        with connection:
-            while connection.recv_into(room):
-                pass
-
-    def accept(listener):
-        while True:
-            Thread(target=drain, args=(listener.accept()[0], bytearray(1 << 20))).start()
-
-    Thread(target=accept, args=(socket.create_server((host, port)),), daemon=True).start()
-
-
-def link_speed(host, port):
-    """Bytes a second that plain TCP carries there."""
-
-    def send(block):
-        sent = 0
-        with socket.create_connection((host, port)) as connection:
-            while time.monotonic() < began + PROBE_S:
-                sent += connection.send(block)
-            connection.shutdown(socket.SHUT_WR)
-            connection.recv(1)
-        return sent
-
-    began = time.monotonic()
-    with ThreadPoolExecutor(PROBE_CONNECTIONS) as pool:
-        sent = sum(pool.map(send, [bytes(1 << 18)] * PROBE_CONNECTIONS))
-    return sent / (time.monotonic() - began)

@@ -1,7 +1,7 @@
 """One worker of large_step.py. It prints a line of JSON after each step, and never ends."""
 
 import json
-import os
+import math
 import re
 import resource
 import sys
@@ -14,12 +14,13 @@ import torch.distributed as dist
 from step_rank import lightning_loop, transformers_loop
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import bf16_compress_hook
+from xxhash import xxh3_64_intdigest
 
 LARGE, SLACK = (1024, 2048), 1 << 16
 
 
 class Made(torch.autograd.Function):
-    """Its gradient is dense and new at each step: a part that ranks share, and one of their own."""
+    """Its gradient is dense and new at each step: two stretches of noise that the batch picks."""
 
     @staticmethod
     def forward(context, weight, loss, signal, noise):
@@ -32,11 +33,11 @@ class Made(torch.autograd.Function):
 
 
 class Model(nn.Module):
-    def __init__(self, millions, tensors, rank):
+    def __init__(self, millions, tensors):
         super().__init__()
         shape = (max(1, round(millions * 1e6 / tensors / 64)), 64) if tensors else LARGE
         self.size = shape[0] * shape[1]
-        draws = (torch.Generator().manual_seed(seed) for seed in (0, 1 + rank))
+        draws = (torch.Generator().manual_seed(seed) for seed in (0, 1))
         self.signal, self.noise = (torch.randn(self.size + SLACK, generator=it) for it in draws)
         first, count = self.signal[: self.size].view(shape), round(millions * 1e6 / self.size)
         self.weights = nn.ParameterList(0.02 * first for _ in range(tensors or max(1, count)))
@@ -49,6 +50,10 @@ class Model(nn.Module):
             place = slice(at, at + self.size)
             loss = Made.apply(weight, loss, self.signal[place], self.noise[place])
         return loss
+
+
+def end_passes():
+    """For the timeline to see."""
 
 
 def stock_loop(contender, model, optimizer, batches, end_step):
@@ -72,6 +77,7 @@ def job_loop(model, optimizer, batches, given, end_step):
     for step in job.steps():
         for batch in step:
             step.backward(model(batch), count=1)
+        end_passes()
         if (result := step.commit()).applied:
             end_step(number=result.step)
 
@@ -103,22 +109,24 @@ def peak_mb():
 
 def main(contender, millions, tensors, last_step, loop, parts):
     torch.set_num_threads(1)
-    model = Model(millions, tensors, int(os.environ["RANK"]))
+    model = Model(millions, tensors)
     optimizer = torch.optim.AdamW(model.parameters(), 1e-4, fused=True)
     batches = torch.utils.data.DataLoader(range(100_000), 1)
     start, numbers, spent = model.weights[0][0].detach().clone(), count(1), {}
     if parts:
         from large_step_parts import time_parts
+        from large_step_timeline import Timeline
 
-        spent = time_parts()
+        spent, timeline = time_parts(), Timeline()
 
     def end_step(_loss=None, number=None):
         """After a fault, a worker may have been handed a step that it did not take itself."""
         usage, number = resource.getrusage(resource.RUSAGE_SELF), number or next(numbers)
         mark = {"step": number, "wall_s": time.monotonic(), "cpu_s": time.process_time(), **spent}
         mark |= {"kernel_s": usage.ru_stime, "peak_mb": peak_mb()}
+        mark |= timeline.take() if parts else {}
         if number >= last_step:
-            sums = (float(weight.detach()[::97].double().sum()) for weight in model.weights)
+            sums = (xxh3_64_intdigest(weight.detach().numpy()) for weight in model.weights)
             mark |= {"sum": sum(sums), "moved": not torch.equal(start, model.weights[0][0])}
         print(json.dumps(mark), flush=True)
         if number >= last_step:
@@ -127,7 +135,12 @@ def main(contender, millions, tensors, last_step, loop, parts):
     if contender in ("alone", "ddp16") or (contender == "ddp" and loop in LOOPS):
         return stock_loop(contender, model, optimizer, batches, end_step)
     bits, *landing = contender.split(":")
+    if landing == ["packed"]:
+        from cotune.worker.core import packing
+
+        packing._PAYS_FROM[packing.Packing.BYTES], landing = -math.inf, []
     given = bits != "ddp" and {"pin": None if bits == "joint" else (float(bits), 1, *landing)}
+    given = given | {"mirror": True} if landing == ["mirror"] else given
     (LOOPS | TRAINERS)[loop](model, optimizer, batches, given, end_step)
 
 
