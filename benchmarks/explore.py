@@ -45,6 +45,7 @@ def run_schedule(options, seed):
     try:
         kinds = {"has_rank_state": options.rank_state, "shares_memory": options.machines}
         kinds |= {"marks_steps": not options.no_snapshots, "mirrors": options.mirrors}
+        kinds |= {"twins": options.twins}
         return explore(seed, **kinds, grows=options.grows, is_patient=options.patient)
     except Exception:
         return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
@@ -70,6 +71,7 @@ def main():
     parser.add_argument("--patient", action="store_true", help="rare checkpoints, long evaluations")
     parser.add_argument("--no-snapshots", action="store_true", help="busy scripts have none")
     parser.add_argument("--mirrors", action="store_true", help="most steps are mirrored")
+    parser.add_argument("--twins", action="store_true", help="most steps are twinned")
     parser.add_argument("--exhaustive", action="store_true")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--json", action="store_true")

@@ -22,7 +22,8 @@ def main():
     parser.add_argument("--switches", type=int, default=1000)
     parser.add_argument("--failovers", type=int, default=10)
     parser.add_argument("--mirrors", action="store_true", help="half the versions are mirrored")
-    builds = ["mixed_rounds", "old_frames_merged", "hashes_unchecked"]
+    parser.add_argument("--twins", action="store_true", help="half the versions are twinned")
+    builds = ["mixed_rounds", "old_frames_merged", "hashes_unchecked", "predictions_unchecked"]
     parser.add_argument("--build", choices=builds, help="take a defence out")
     parser.add_argument("--out", type=Path, help="keep the history and logs in this new folder")
     parser.add_argument("--json", action="store_true")

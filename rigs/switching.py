@@ -17,7 +17,7 @@ from cotune.cluster import Cluster, Node
 from cotune.cluster.node import run_node
 from cotune.collective.arrivals import Arrivals
 from cotune.core.configuration import Grant, Reason, Setting, Stamp
-from cotune.core.jobs import FleetSpec
+from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.labels import Label
 from cotune.history.check import check
 from cotune.history.events import GenerationEntered, RoundAborted, RoundApplied
@@ -38,7 +38,7 @@ VALUES = 1024
 TOLERANCE: dict[float, float] = {32: 0.0, 16: 0.01, 8: 0.05, 4: 0.4, 2: 1.0, 1: 2.0}
 SPEC = toy_spec(TOLERANCE, VALUES)
 # Rarely enough for the job to go on mirroring.
-SLIP_EVERY = 120
+SLIP_EVERY, MISS_EVERY = 120, 16
 INTERVAL_S = 0.05
 HANG_S = 90.0
 # Time for every worker to log the round that it is in.
@@ -80,6 +80,9 @@ class Switched(Toy):
         self._switches, self._wrong_file, self._slipped = switches, wrong_file, -SLIP_EVERY
 
     def slip(self, step: int) -> float:
+        if self.assignment.twinned:  # In one pod, and in all.
+            turn = step % MISS_EVERY
+            return turn == 1 or (turn == MISS_EVERY // 2 and self.rank == self.workers - 1)
         is_due = self.assignment.mirrors and step >= self._slipped + SLIP_EVERY
         self._slipped = step if is_due else self._slipped
         return is_due and self.rank == self.workers - 1
@@ -129,11 +132,11 @@ def unruly_network(placement: Placement) -> Iterator[None]:
 
 
 def switching_worker(
-    placement: Placement, switches: int, build: str | None, wrong_file: Path, mirrors: bool
+    placement: Placement, switches: int, build: str | None, wrong_file: Path, spec: JobSpec
 ) -> None:
     trainer = Switched(placement.rank, placement.workers, switches, wrong_file)
     with unruly_network(placement), getattr(broken, build)() if build else contextlib.nullcontext():
-        asyncio.run(run_worker(placement, toy_spec(TOLERANCE, VALUES, mirrors=mirrors), trainer))
+        asyncio.run(run_worker(placement, spec, trainer))
 
 
 async def _fail_over(live: Live, every: float, done: list[int]) -> None:
@@ -172,8 +175,10 @@ async def run_switches(
     failovers: int,
     build: str | None = None,
     mirrors: bool = False,
+    twins: bool = False,
 ) -> dict[str, Any]:
-    """`build` names a function in `rigs.explorer.broken`. With `mirrors`, half the versions do."""
+    """`build` names a function in `rigs.explorer.broken`. Half the versions may mirror or twin."""
+    spec = toy_spec(TOLERANCE, VALUES, mirrors=mirrors, twins=twins)
     wrong_file = live.folder / "wrong-sums"
     killed: list[int] = []
     wrong_file.touch()
@@ -181,7 +186,7 @@ async def run_switches(
         began = time.monotonic()
         for placement in await live.placements(workers, checkpoint_every=5.0):
             live.start(
-                placement.rank, switching_worker, placement, switches, build, wrong_file, mirrors
+                placement.rank, switching_worker, placement, switches, build, wrong_file, spec
             )
         faults = asyncio.create_task(_fail_over(live, switches / failovers, killed))
         ended = await _ends(live, workers, wrong_file)
@@ -199,6 +204,8 @@ async def run_switches(
         "steps": len(rounds),
         "switches": sum(_way(old.setting) != _way(new.setting) for old, new in pairwise(rounds)),
         "mismatches": len({it.stamp.step for it in aborts if it.why == SUMS_DIFFER}),
+        "twinned_steps": sum(bool(it.gradients) for it in rounds),
+        "misses": sum(len(it.gradients) == 1 for it in rounds),
         "deferrals": sum(entry.kind == "deferral" for entry in live.entries.values()),
         "aborts": sum(isinstance(event, RoundAborted) for event in leads),
         "generations": sum(isinstance(event, GenerationEntered) for event in leads),

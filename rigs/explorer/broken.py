@@ -34,6 +34,7 @@ from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, 
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.kept_sums import KeptSums
 from cotune.worker.kinds.streaming import Streaming
+from cotune.worker.kinds.twinning import Twinning
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.membership.succession import Succession
@@ -536,6 +537,24 @@ def followers_halt_at_once() -> Build:
     return mock.patch.object(Rounds, "halt", lambda self, follows: halt(self, False))
 
 
+def predictions_unchecked() -> Build:
+    check = Twinning._check
+
+    def only_presence(self: Twinning, claims: Any, digests: Any) -> str:
+        return "" if len(digests) == len(claims) else check(self, claims, digests)
+
+    return mock.patch.object(Twinning, "_check", only_presence)
+
+
+def late_misses_unheard() -> Build:
+    return mock.patch.object(Rounds, "on_parcel", lambda it, *given: it.parcels.add(Parcel(*given)))
+
+
+TWINNED_BUILDS = [
+    (predictions_unchecked, "one-version", ("fail_over",)),
+    (sums_forgotten_at_the_commit, "liveness", ("fail_over",)),
+    (late_misses_unheard, "liveness", ("fail_over",)),
+]
 MIRRORED_BUILDS = [
     (hashes_unchecked, "one-version", ("fail_over",)),
     (sums_forgotten_at_the_commit, "liveness", ("fail_over",)),

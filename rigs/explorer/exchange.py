@@ -147,7 +147,8 @@ class Exchange:
     def join(self, generation: int, plan: Plan, addresses: Mapping[int, Address]) -> None:
         self.plan = plan
         self.parent, self.children = plan.vote_parent(self.rank), plan.vote_children(self.rank)
-        peers = plan.peers(self.rank) if plan.shards > 1 else plan.tree_peers(self.rank)
+        uses_all = plan.shards > 1 or self._network.has_twins
+        peers = plan.peers(self.rank) if uses_all else plan.tree_peers(self.rank)
         for peer in sorted(addresses.keys() & peers):
             Link(self._network, self, self._directory[addresses[peer]])
         for peer in sorted(plan.peers(self.rank) - peers):  # Nothing would be sent to these.

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
+from cotune.core.gradients import Floats
 from cotune.worker.core.heartbeat import Naps
 from cotune.worker.trainer import (
     Applied,
@@ -158,6 +159,13 @@ class Model(Toy):
         seconds *= sum(shares) * world.slowness.get(self.rank, 1)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
+    async def predictions(self, hints: Mapping[int, bytes]) -> Mapping[int, Floats]:
+        """Its twins have cores of their own or share its own, and one that slips may be dead."""
+        world = self._world
+        await asyncio.sleep(world.step_s * world.random.choice([0, len(hints)]))
+        is_dead = self.slip(self._step) and world.random.random() < 0.3
+        return {} if is_dead else await super().predictions(hints)
+
     async def apply(self, commit: Commit) -> Applied:
         self.note_applying()
         world = self._world
@@ -190,9 +198,10 @@ class Model(Toy):
         return (self.rank, step) not in self._world.bad_batches
 
     def slip(self, step: int) -> float:
-        """Only outside the lead's pod, whose sum is the right one by definition."""
+        """A mirrored one only outside the lead's pod, whose sum is the right one by definition."""
         pods, ranks = self._world.pods, self.assignment.participants
-        return step in self._world.slips.get(self.rank, ()) and pods[self.rank] != pods[ranks[0]]
+        may_slip = self.assignment.twinned or pods[self.rank] != pods[ranks[0]]
+        return may_slip and step in self._world.slips.get(self.rank, ())
 
     def doom(self, step: int) -> int | None:
         lag = self._world.poison.get((self.configuration.generation, step))

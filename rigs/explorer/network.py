@@ -40,6 +40,8 @@ class Network:
         self._waiting: list[tuple[Any, ...]] = []
         self._servers: dict[Address, Server] = {}
         self.connections: list[Connection] = []
+        # Hashes then pass between more workers than votes do.
+        self.has_twins = False
 
     def delay(self, random: Random | None = None) -> float:
         random = random or self.random

@@ -282,6 +282,7 @@ def explore(
     marks_steps: bool = True,
     mirrors: bool = False,
     rests: bool = False,
+    twins: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -318,6 +319,12 @@ def explore(
     if mirrors:
         world.mirrors, first = True, draw.randint(1, steps)
         world.slips[draw.randrange(workers)] = range(first, first + draw.choice([0, 1, 1, steps]))
+    if twins:
+        world.network.has_twins = True
+        for share in draw.choice([(), (0.5,), (1,), (0.5, 0.5, 1), (0.5,) * 8]):
+            step = draw.randint(1, steps)
+            for rank in (it for it in range(workers) if draw.random() < share):
+                world.slips[rank] = {step, *world.slips.get(rank, ())}
     span = 1.5 * steps * (step_s + 3 * world.network.latency)
     for _ in range(draw.randint(1, 14)):
         world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
@@ -479,6 +486,7 @@ def _seen(world: World) -> Counter[str]:
     seen.update(f"given up: {e.given_up.cause}" for e in world.cluster.entries if e.given_up)
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: mirroring ended"] = sum(it.why == UNLIKE for it in world.of(Regrouped))
+    seen["generations: twinning ended"] = sum("twin" in it.why for it in world.of(Regrouped))
     seen["rested steps"] = sum(each.setting.kind.rests for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(

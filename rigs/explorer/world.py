@@ -193,7 +193,9 @@ class Worker:
 
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            spec = toy_spec(values=world.values, streams=world.streams, mirrors=world.mirrors)
+            spec = toy_spec(
+                (32, 16), world.values, world.streams, world.mirrors, world.network.has_twins
+            )
             if world.rests:
                 offered = (*spec.offered, *(Setting(32, it, landing=REST) for it in (1, 2)))
                 spec = replace(spec, offered=offered, harmless=offered)
@@ -249,7 +251,7 @@ class World:
         self.faults: set[str] = set()
         self.restarts_failed = self.streams = self.mirrors = self.has_rank_state = False
         self.rests = False
-        # By rank, the steps in which its mirrored gradient is wrong.
+        # By rank, the steps in which its mirrored gradient, or each that it predicts, is wrong.
         self.slips: dict[int, Collection[int]] = {}
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8

@@ -12,6 +12,7 @@ from cotune.history.events import RoundAborted, RoundApplied
 from cotune.history.files import read_history
 from cotune.worker import run_worker
 from cotune.worker.kinds.twinning import MISPREDICTED, MOST_MISSES
+from rigs.explorer import broken
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
 from tests.worker.test_mirroring import crossed as crossed
@@ -121,12 +122,18 @@ def test_a_miss_costs_a_crossing_but_no_pass_and_no_abort(
     assert {it.setting for it in events if isinstance(it, RoundApplied)} == {TWINNED}
 
 
-def test_errors_that_give_all_pods_one_wrong_sum_are_misses():
+def test_errors_that_give_all_pods_one_wrong_sum_are_misses_or_else_the_check_finds_them(tmp_path):
     class Alike(Toy):
         def slip(self, step):
             return step == 2
 
     assert run([0, 1], Alike, 3)[0].commits[1].missed
+    trainers = [Alike(rank, 2, 3) for rank in range(2)]
+    with broken.predictions_unchecked():
+        asyncio.run(train([0, 1], trainers, history=tmp_path))
+    assert trainers[0].wrong == [2] and trainers[0].state == trainers[1].state
+    (violation,) = check(read_history(tmp_path)).violations
+    assert "step 2" in str(violation) and "another gradient" in str(violation)
 
 
 def test_a_miss_in_each_epoch_is_borne(caplog):

@@ -125,6 +125,8 @@ class RoundApplied(Event, frozen=True):
     local: InPod | None = None
     # No gradient was computed, and the weights stayed as they were.
     empty: bool = False
+    # In a twinned step, ranks and their gradients' hashes: its own, and each prediction added.
+    gradients: tuple[tuple[int, int], ...] = ()
 
 
 class PodWeightsHeld(Event, frozen=True):

@@ -42,7 +42,7 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.snapshots import is_in_doubt
 from cotune.worker.kinds.mirroring import Mirroring
 from cotune.worker.kinds.pod_round import PodRound
-from cotune.worker.kinds.step import Stepping, hand_up_backup
+from cotune.worker.kinds.step import Decided, Stepping, hand_up_backup
 from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.kinds.summing import Summing
 from cotune.worker.kinds.twinning import Twinning
@@ -354,7 +354,7 @@ class Generation:
         self.usual_step.add((now := self._clock()) - began)
         self.usual_update.add(now - committed)
         verdict = step.verdict
-        self._note(applied, verdict.stamp, configuration, verdict.is_skipped, step.foreign_stamps)
+        self._note(applied, verdict.stamp, configuration, verdict.is_skipped, step)
         rounds.note_applied(verdict.stamp.step)
         self._holdings.forget_backups(before=configuration.generation)
         rounds.exchange.scale_residuals(applied.residual_share)
@@ -372,7 +372,7 @@ class Generation:
         stamp: Stamp,
         configuration: Configuration,
         skipped: bool,
-        foreign_stamps: tuple[Stamp, ...] = (),
+        step: Decided | None = None,
     ) -> None:
         position, apart = (stamp.generation, stamp.step), configuration.setting.kind.pods_differ
         before = self._holdings.live
@@ -397,7 +397,8 @@ class Generation:
             stamp,
             configuration.setting,
             applied.digest,
-            foreign_stamps,
+            step.foreign_stamps if step else (),
+            gradients=step.gradients if step else (),
             skipped=skipped,
             warrant=configuration.warrant,
             local=InPod(self._placement.pod, 1, applied.pod_digest) if apart else None,

@@ -1,8 +1,10 @@
 """Each round runs under exactly one version on every worker, and leaves all with equal weights.
 
 While pods stream those are the agreed weights, and the workers of a pod also share their own.
+A twin's prediction must be the very gradient of its rank.
 """
 
+from cotune.core.configuration import Stamp
 from cotune.history.check.evidence import JobEvidence
 from cotune.history.check.verdict import Verdict
 from cotune.history.events import RoundApplied
@@ -12,6 +14,7 @@ def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
     restored = {(event.generation, event.rank): event.after_step for event in job.entered}
     began_with = {(event.generation, event.rank): event.digest for event in job.entered}
     pod_witnesses: dict[tuple[int, int, int], RoundApplied] = {}
+    gradients: dict[tuple[Stamp, int], int] = {}
     for (generation, rank), log in job.applied.items():
         last_step = restored.get((generation, rank), log[0].stamp.step - 1)
         for event in log:
@@ -21,6 +24,9 @@ def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
             if event.local and not fault:
                 key = generation, event.stamp.step, event.local.pod
                 fault = _local_fault(event, pod_witnesses.setdefault(key, event))
+            for whose, digest in event.gradients:
+                if gradients.setdefault((event.stamp, whose), digest) != digest:
+                    fault = fault or f"another worker added another gradient for rank {whose}"
             if event.empty and event.digest != began_with.get((generation, rank)):
                 fault = fault or "an empty round left other weights than its generation began with"
             if fault:

@@ -24,6 +24,8 @@ class Decided(NamedTuple):
     busy_s: float
     # Of all workers, unless the lead has counted that itself.
     vote: Ready | None = None
+    # As in `RoundApplied`.
+    gradients: tuple[tuple[int, int], ...] = ()
 
 
 class Stepping(Protocol):

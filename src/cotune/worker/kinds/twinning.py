@@ -93,8 +93,9 @@ class Twinning:
         claimed = rounds.clock()
         hints = {rank: its.hint for rank, its in claims.items()}
         predicted = await context.trainer.predictions(hints) if claims else {}
-        miss, checked = await self._check(claims, predicted), rounds.clock()
-        if await self._tell_pods(trip, stamp, miss):
+        digests = {rank: await _digest(values) for rank, values in predicted.items()}
+        checked = rounds.clock()
+        if miss := await self._tell_pods(trip, stamp, self._check(claims, digests)):
             await self._begin_without_twins(stamp)
         else:
             lane = {self._rank: gradient, **predicted} if claims else {}
@@ -105,11 +106,10 @@ class Twinning:
         self._follow_up()
         if vote := step.vote:  # The wait for this worker's twins counts as every worker's compute.
             all_s = vote.all_compute_s + (checked - claimed) * len(assignment.participants)
-            until_s = (
-                own.compute_s + claimed - contributed + (rounds.clock() - checked) * bool(miss)
-            )
-            vote = replace(vote, all_compute_s=all_s, compute_and_spine_s=until_s)
-        return step._replace(vote=vote)
+            spine_s = claimed - contributed + (rounds.clock() - checked) * bool(miss)
+            vote = replace(vote, all_compute_s=all_s, compute_and_spine_s=own.compute_s + spine_s)
+        added = {self._rank: claim.digest} | ({} if miss else digests)
+        return step._replace(vote=vote, gradients=tuple(added.items()))
 
     async def _swap_claims(
         self, trip: Trip, assignment: Assignment, own: _Claim
@@ -119,13 +119,10 @@ class Twinning:
             trip.send(Label(Kind.CLAIM, rank, taker), _encode(own))
         return {it: _decode_claim(await trip.receive(Label(Kind.CLAIM, it, rank))) for it in ranks}
 
-    async def _check(self, claims: Mapping[int, _Claim], predicted: Mapping[int, Values]) -> str:
-        if predicted.keys() != claims.keys():
+    def _check(self, claims: Mapping[int, _Claim], digests: Mapping[int, int]) -> str:
+        if digests.keys() != claims.keys():
             return self._context.trainer.no_twin or "a twin gave no prediction"
-        for rank, claim in claims.items():
-            if await _digest(predicted[rank]) != claim.digest:
-                return MISPREDICTED
-        return ""
+        return MISPREDICTED * any(digests[rank] != its.digest for rank, its in claims.items())
 
     async def _tell_pods(self, trip: Trip, stamp: Stamp, miss: str) -> str:
         """Returns the miss of this worker's pod."""
