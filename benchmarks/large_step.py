@@ -45,7 +45,6 @@ from torch.distributed import DistStoreError, TCPStore
 
 from cotune.core.configuration import SAFE_BITS
 
-WARM_UP = 3
 # For all alike: freed gradients stay in the heap, or page faults would be most of a backward pass.
 MALLOC = {"MALLOC_TRIM_THRESHOLD_": 1 << 34, "MALLOC_MMAP_THRESHOLD_": 1 << 25}
 STOCK_BITS = {"alone": 32, "ddp": 32, "ddp16": 16}
@@ -79,7 +78,11 @@ class Worker:
         }
         variables |= {"PYTHONPATH": source} if source else {}
         task = {"contender": name, "millions": options.millions, "tensors": options.tensors}
-        task |= {"last_step": WARM_UP + options.steps, "loop": options.loop, "parts": options.parts}
+        task |= {
+            "last_step": options.warm_up + options.steps,
+            "loop": options.loop,
+            "parts": options.parts,
+        }
         self._path, cores = folder / f"{rank}.jsonl", sorted(os.sched_getaffinity(0))
         with self._path.open("w") as out:
             self.process = subprocess.Popen(
@@ -134,11 +137,11 @@ def outlast_fault(workers, options):
 
 
 def figures(workers, options):
-    steady = min(options.kill[1], last := WARM_UP + options.steps)
+    steady = min(options.kill[1], last := options.warm_up + options.steps)
     keys = "wall_s", "cpu_s", "kernel_s", *(parts.PARTS if options.parts else ())
     row = {
         key: (max if key == "wall_s" else fmean)(
-            median(worker.spent(key, WARM_UP, steady)) for worker in workers
+            median(worker.spent(key, options.warm_up, steady)) for worker in workers
         )
         for key in keys
     }
@@ -168,11 +171,11 @@ def launch(options, contender, store, port):
         store.set(f"{port}/ticket", new_ticket(options.cluster))
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "ticket").write_bytes(store.get(f"{port}/ticket"))
-        places, last = range(options.workers), WARM_UP + options.steps
+        places, last = range(options.workers), options.warm_up + options.steps
         started = [Worker(options, contender, place, port, Path(folder)) for place in places]
         try:
             wait_for(started, steady := min(options.kill[1], last), options)
-            own = [it.marks(WARM_UP, steady) for it in started]
+            own = [it.marks(options.warm_up, steady) for it in started]
             marks = from_all_hosts(options, store, f"{port}/marks", own)
             workers = outlast_fault(started, options) if steady < last else started
             wait_for(workers, last, options)
@@ -254,7 +257,8 @@ def parse_options():
     add("--machine-size", type=int, help="workers that share memory; by default, all that can")
     add("--millions", type=float, default=100, help="of values")
     add("--tensors", type=int, default=0, help="by default, each has 2M values")
-    add("--steps", type=int, default=7, help=f"those that are timed, after {WARM_UP} more")
+    add("--steps", type=int, default=7, help="those after the warm-up")
+    add("--warm-up", type=int, default=3, help="steps; a streamed step takes 8 to settle down")
     add("--kill", type=int, nargs=2, default=(-1, 1 << 30), metavar=("MACHINE", "AFTER_STEP"))
     add("--loop", choices=["job", "session", "transformers", "lightning"], default="job")
     add("--parts", action="store_true", help="time each, beside its bytes at the memory's speed")
@@ -269,8 +273,8 @@ def parse_options():
     in_pod = len(options.hosts) * options.workers // options.pods
     options.machine = options.place  # As `be_a_tenant` calls it.
     options.machine_size = options.machine_size or min(options.workers, in_pod)
-    if options.kill[1] <= WARM_UP:
-        parser.error(f"kill after step {WARM_UP + 1} or later, so that some step is timed")
+    if options.kill[1] <= options.warm_up:
+        parser.error(f"kill after step {options.warm_up + 1} or later, so that some step is timed")
     return options
 
 

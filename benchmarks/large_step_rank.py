@@ -134,6 +134,9 @@ def main(contender, millions, tensors, last_step, loop, parts):
 
     if contender in ("alone", "ddp16") or (contender == "ddp" and loop in LOOPS):
         return stock_loop(contender, model, optimizer, batches, end_step)
+    from cotune.core import configuration
+
+    configuration.OPENING_STEPS = 0  # Or a streaming pin would send more than its bits.
     bits, *landing = contender.split(":")
     if landing == ["packed"]:
         from cotune.worker.core import packing
