@@ -19,6 +19,7 @@ from tests.tuning.toy import settings_of, spec
 
 MIRRORED, PLAIN, PACKED = Setting(32.0, 1, landing="mirror"), Setting(32.0, 1), Setting(16.0, 1)
 TWINNED = Setting(32.0, 1, landing="twin")
+TWINS = {"mirror": False, "twins": True}
 JOB = {"workers": 2, "gradient": "4 MB", "compute": "100 ms", "max_steps": 100, "mirror": True}
 
 
@@ -48,9 +49,22 @@ def test_new_jobs_on_a_slow_link_open_mirrored_and_take_twice_their_compute(tmp_
     assert 2 < outcome.geomean_s / 10 < 2.1
 
 
+@pytest.mark.parametrize("words", [{}, {"tolerance": 0}, {"min_bits": 8}])
+def test_with_no_word_they_open_twinned(tmp_path, words):
+    outcome, jobs = run(tmp_path, [(0, 0.95)], [TWINS | words | {"count": 12}], round_trip="70 ms")
+    assert all(stays(job) == [TWINNED] for job in jobs)
+    assert 2 < outcome.geomean_s / 10 < 2.15
+
+
+def test_a_job_twins_only_while_the_link_is_slow(tmp_path):
+    _, (job,) = run(tmp_path, [(0, 0.4), (10, 0.95), (40, 0.4)], [TWINS | {"max_steps": 1200}])
+    assert stays(job)[-3:] == [PACKED, TWINNED, PACKED]
+
+
+@pytest.mark.parametrize("words", [{}, TWINS])
 @pytest.mark.parametrize("monitor", [True, False])
-def test_no_job_mirrors_on_an_idle_link(tmp_path, monitor):
-    _, jobs = run(tmp_path, [(0, 0.0)], [{"count": 12}], spine="100 Gb/s", monitor=monitor)
+def test_no_job_mirrors_on_an_idle_link(tmp_path, monitor, words):
+    _, jobs = run(tmp_path, [(0, 0.0)], [words | {"count": 12}], spine="100 Gb/s", monitor=monitor)
     assert all(stays(job) == [PLAIN] for job in jobs)
 
 

@@ -13,17 +13,22 @@ from rigs.explorer import broken
 from tests.lab.replay.test_trainer import JOB
 from tests.worker.test_alone import places
 from tests.worker.test_mirroring import MIRRORED
+from tests.worker.test_twinning import TWINNED
 
 PODS = 0, 1, 1
 
 
-def train():
+def train(setting=MIRRORED):
     job = replace(
-        JOB, name="toy", pods=PODS, target_loss=4.0, recording=JOB.recording.with_mirroring()
+        JOB,
+        name="toy",
+        pods=PODS,
+        target_loss=4.0,
+        recording=JOB.recording.with_mirroring((setting.landing,)),
     )
-    spec = replace(job.spec(), offered=(MIRRORED,), harmless=(), default=MIRRORED)
+    spec = replace(job.spec(), offered=(setting,), harmless=(), default=setting)
     trainers = [ReplayTrainer(job, rank, 1, lambda _: None) for rank in range(len(PODS))]
-    exchange = partial(StandInExchange, job.stand_in)
+    exchange = partial(StandInExchange, job.stand_in, has_twins=job.limits.can_twin)
 
     async def main():
         seats = zip(places(PODS), trainers, strict=True)
@@ -31,6 +36,10 @@ def train():
 
     asyncio.run(main())
     return trainers
+
+
+def test_they_twin_to_their_target():
+    assert all(it._assignment.twinned and it._replay.reached for it in train(TWINNED))
 
 
 def test_they_mirror_to_their_target_and_check_each_sum():

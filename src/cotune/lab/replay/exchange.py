@@ -48,9 +48,10 @@ class StandInExchange(TreeExchange):
         host: str,
         buffers: Buffers,
         events: Events,
+        has_twins: bool = False,
     ) -> None:
         super().__init__(ticket, rank, host, buffers, events)
-        self._stand_in = stand_in
+        self._stand_in, self._has_twins = stand_in, has_twins
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
         if label.kind.is_streamed and label.kind is not Kind.BALLOT:
@@ -81,12 +82,14 @@ class StandInExchange(TreeExchange):
         return [(Chunk(0, size, ((size,),), len(self._buffers.shapes)),)]
 
     def _peers(self, plan: Plan) -> set[int]:
-        """Only those that votes and streamed pieces pass between."""
+        """Only those that votes and streamed pieces pass between, unless hashes go to twins."""
         rank, routes = self._rank, list(product(plan.pods, range(plan.shards)))
 
         def passes(giver: int, taker: int) -> bool:
             return any(taker in plan.takers(giver, *route) for route in routes)
 
+        if self._has_twins:
+            return plan.peers(rank)
         others = plan.peers(rank) if plan.shards > 1 else ()
         return plan.tree_peers(rank) | {it for it in others if passes(rank, it) or passes(it, rank)}
 

@@ -28,4 +28,5 @@ async def _run_one(job: ReplayJob, seed: int, placement: Placement) -> None:
             writer.close()
 
     trainer = ReplayTrainer(job, placement.rank, seed, record)
-    await run_worker(placement, job.spec(), trainer, partial(StandInExchange, job.stand_in))
+    exchange = partial(StandInExchange, job.stand_in, has_twins=job.limits.can_twin)
+    await run_worker(placement, job.spec(), trainer, exchange)

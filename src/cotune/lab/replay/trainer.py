@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
 
 import msgspec
@@ -88,18 +88,25 @@ class ReplayTrainer(Hooks):
         places = self._assignment.places(self._rank)
         self.gradient[:] = self._vectors.sum_of(step, configuration, places)
         quota = sum(self._assignment.quota(place, setting.accumulation) for place in places)
-        ends = started + self._compute_time(quota)
+        ends = self._computed_at = started + self._compute_time(quota)
         if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
         await _sleep_until(ends)
         return Contribution(np.full(1, len(places), np.float32), True, time.monotonic() - started)
 
+    async def predictions(self, hints: Mapping[int, bytes]) -> Mapping[int, Floats]:
+        """Its twins share its cores, so they begin as its own passes end."""
+        accumulation = self._configuration.setting.accumulation
+        quota = sum(self._assignment.quota(rank, accumulation) for rank in hints)
+        await _sleep_until(self._computed_at + self._compute_time(quota))
+        return {it: self._vectors.sum_of(self._step, self._configuration, [it]) for it in hints}
+
     async def apply(self, commit: Commit) -> Applied:
         self._check_sum(commit, self._assignment.participants)
         # The exchange acts out no mirrored pod's sum.
-        cost = self._cost
-        await asyncio.sleep(cost.update_s + cost.exchange.least_s * self._assignment.mirrors)
+        cost, is_in_pod = self._cost, self._assignment.mirrors or self._assignment.twinned
+        await asyncio.sleep(cost.update_s + cost.exchange.least_s * is_in_pod)
         return self._advance(self.result.data)
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:

@@ -100,7 +100,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     def limits(self) -> Limits:
         """With a target, it stands for a script that has given `max_accumulation`."""
         usual = None if self.max_steps else DEFAULT_MAX_ACCUMULATION
-        mirrors = any(run.setting.kind.keeps_off_spine for run in self.recording.runs)
+        kinds = {run.setting.kind for run in self.recording.runs}
+        mirrors = any(kind.keeps_off_spine and not kind.predicts for kind in kinds)
         return Limits(
             target="none" if self.max_steps else "held-out" if self.averages else "training",
             has_budget=bool(self.max_steps),
@@ -111,6 +112,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             tolerance=self.tolerance,
             mirror=mirrors or None,
             can_mirror=mirrors,
+            can_twin=any(kind.predicts for kind in kinds),
             rest=any(run.setting.kind.rests for run in self.recording.runs),
         )
 

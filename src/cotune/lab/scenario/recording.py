@@ -13,7 +13,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from cotune.core.configuration import FULL_BITS, MIRROR, REST, Setting
+from cotune.core.configuration import FULL_BITS, MIRROR, REST, Landing, Setting
 
 
 class Row(NamedTuple):
@@ -145,14 +145,14 @@ class Recording(Struct, frozen=True, dict=True):
             runs[setting] = replace(run, setting=setting)
         return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
 
-    def with_mirroring(self) -> "Recording":
-        """A mirrored or rested step trains as the most precise sum of floats does."""
+    def with_mirroring(self, landings: tuple[Landing, ...] = (MIRROR, REST)) -> "Recording":
+        """A mirrored, rested or twinned step trains as the most precise sum of floats does."""
         sums = [run for run in self.in_one_pod.runs if not run.setting.can_harm]
         finest = {run.setting.accumulation: run for run in sorted(sums, key=lambda it: it.setting)}
         runs = self.by_setting | {
             (setting := Setting(FULL_BITS, n, landing=landing)): replace(run, setting=setting)
             for n, run in finest.items()
-            for landing in (MIRROR, REST)
+            for landing in landings
         }
         return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
 

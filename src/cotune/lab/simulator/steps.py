@@ -2,7 +2,8 @@
 
 A streamed step waits only for its on-time bytes, behind the late ones of the step before. A
 mirrored one deals the whole batch to as many workers of each pod as the smallest has, and waits for
-no other pod. Nor does a rested one, which the first pod takes alone.
+no other pod. Nor does a rested one, which the first pod takes alone. A twinned one takes as long,
+as twins share their workers' cores, but at least its own passes and a trip.
 """
 
 from collections.abc import Callable
@@ -46,6 +47,8 @@ class Steps:
         self._spec, self.grant = job.spec(), Grant(0.0, 0.0)
         self._least_bits = self._spec.least_fitting_bits
         self._timer: Timer | None = None
+        # With any twins' passes.
+        self._all_s = 0.0
         self._computed_at = self._ready_at = 0.0
         # When the step would have been settled, on a link without limit.
         self._unhindered_at = 0.0
@@ -72,8 +75,12 @@ class Steps:
         places = self._places(setting.kind)
         self.compute_s = self._compute_times.slowest_worker(places * micro_batches)
         self._mean_compute_s = self._micro_batch_s * places * setting.accumulation
-        self._computed_at = self.began + self.compute_s
-        self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
+        self._all_s = self.compute_s
+        if kind.predicts:
+            self.compute_s /= places
+            self._all_s = max(self._all_s, self.compute_s + self._round_trip_s / 2)
+        self._computed_at = self.began + self._all_s
+        self._attempt(self.began + max(self._all_s - self._overlap_s * (not kind.predicts), 0.0))
 
     def abort(self) -> None:
         self._clock.cancel(self._timer)
@@ -151,6 +158,6 @@ class Steps:
         exchange_s = max(now - self._computed_at - spine_s - cost.update_s, 0.0)
         streamed_s = cost.stream.coding_s + cost.stream.landing_s if cost.stream else 0.0
         coding_s = min(cost.exchange.codec_s + streamed_s, exchange_s)
-        mean_s = min(self._mean_compute_s, self.compute_s)
-        stragglers_s = self.compute_s - mean_s
+        mean_s = min(self._mean_compute_s, self._all_s)
+        stragglers_s = self._all_s - mean_s
         return Parts(mean_s, stragglers_s, exchange_s - coding_s, coding_s, spine_s, cost.update_s)
