@@ -35,6 +35,8 @@ from cotune.lab.scenario.loading import load
 LARKSPUR = Path(__file__).parents[1] / "scenarios/larkspur.toml"
 # A target is a little above the loss at which DDP would end its budget. A job gets twice as long.
 TARGET_MARGIN, PATIENCE = 1.02, 2
+# A job stops after so many times its compute. Fork servers load during the lead-in.
+GIVE_UP, LEAD_IN_S = 4, 10
 
 
 def reference(gradient_bytes, workers, batches, has_budget, seed):
@@ -76,14 +78,18 @@ def plan(options):
     table["jobs"] = []
     for (job, name), recipe in zip(dealt, recipes, strict=True):
         told = known[recipe] | {"terms": name, "micro_batch_s": job.compute}
-        told |= {"padding_s": job.compute - told["computing_s"], "give_up_s": 5 * options.compute}
+        told |= {
+            "padding_s": job.compute - told["computing_s"],
+            "give_up_s": GIVE_UP * options.compute,
+        }
         told["job"] = TERMS[name].options | {"mirror": True, "checkpoint_every": options.save_every}
-        keys = {"name": job.name, "workers": recipe[1], "start": f"{job.start / options.every} s"}
+        start_s = LEAD_IN_S + job.start / options.every
+        keys = {"name": job.name, "workers": recipe[1], "start": f"{start_s} s"}
         keys |= {"model": "student", "target_loss": told["loss"]}
         table["jobs"].append(keys | {"options": {"told": json.dumps(told)}})
     spine = whole.network.spine / options.scale * len(dealt) / len(whole.jobs)
     table["network"] = {"pods": whole.network.pods, "spine": f"{spine * 8e-6:.2f} Mb/s"}
-    table |= {"seed": options.seed, "deadline": f"{7 * options.compute} s"}
+    table |= {"seed": options.seed, "deadline": f"{GIVE_UP * options.compute + 250} s"}
     options.scenario.write_text(tomlkit.dumps(table))
 
 
@@ -153,9 +159,9 @@ def main():
     add("command", choices=commands)
     add("scenario", type=Path)
     add = parser.add_argument_group("for plan").add_argument
-    add("--scale", type=positive, default=1000, help="default: 1000")
+    add("--scale", type=positive, default=500, help="default: 500")
     add("--compute", type=positive, default=100, metavar="S", help="of each job (default: 100)")
-    add("--save-every", type=positive, default=30, metavar="S", help="default: 30")
+    add("--save-every", type=positive, default=100, metavar="S", help="default: 100")
     add("--every", type=positive, default=1, metavar="N", help="only every Nth job, and its spine")
     add("--thin", type=positive, default=1, metavar="N", help="divides each job's workers")
     add("--seed", type=positive, default=1)

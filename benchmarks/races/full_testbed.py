@@ -4,6 +4,8 @@ The testbed keeps a job's pod on one computer. There its 128 workers would all w
 """
 
 import asyncio
+import subprocess
+import sys
 from itertools import count
 from types import SimpleNamespace
 
@@ -19,6 +21,7 @@ from cotune.lab.testbed.network import NO_POD_ZONE, block
 
 from .marks import mark_machine
 
+_SERVER = "races.full_rank"
 _MARK_EVERY_S = 2
 
 
@@ -72,12 +75,14 @@ def play(scenario, policy, out, names, mtu):
     _Job.mtu, run.LiveJob, run.watch_processors = mtu, _Job, _watch
     jobs.berths, jobs.machine_for = _berths, lambda _, size: machine_for(next(turns), size)
     processes.fork_server = SimpleNamespace(
-        __name__="races.full_rank",
+        __name__=_SERVER,
         frame=frame,
         REPORT=processes.fork_server.REPORT,
         STARTED=processes.fork_server.STARTED,
     )
     preflight._check_workloads = lambda _scenario: None
+    # With no orders it only loads. A cold disk would otherwise delay the first arrivals.
+    subprocess.run([sys.executable, "-m", _SERVER], stdin=subprocess.DEVNULL, check=True)
     preflight.prepare(scenario)
     return spread.this if spread else 0, run.run_scenario(scenario, policy, out, 1, 1, spread)
 
