@@ -109,7 +109,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
     model.ballast = torch.nn.Parameter(model.scales * model.weight.data) if plan.ballast else None
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
-    bookmark, aims = Bookmark(note), Aims()
+    bookmark, aims, process = Bookmark(note), Aims(), os.getpid()
     options = {"lr_scaling": "none", "checkpoint_every": CHECKPOINT_EVERY_S, "iid_data": True}
     options |= plan.options
     trails = {"own": Trail(rank), "common": Trail(None)}
@@ -125,7 +125,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
         facts = {"step": bookmark.step + 1, "setting": setting, "began": began}
         facts["trails"] = {name: trail.value for name, trail in trails.items()}
         tell = partial(tell_sent, partial(note, "sent", **facts), before, step.setting.streams)
-        samples = feed(step, model, tell, poisoned=step.setting.bits < plan.needs_bits)
+        samples = feed(step, model, tell, process, poisoned=step.setting.bits < plan.needs_bits)
         result = step.commit()
         after = latest_of(job, model)
         got = {"outcome": result.outcome, "loss": result.loss, "after": digest(after)}
@@ -172,7 +172,7 @@ def reads_shared_memory() -> bool:
     return bool(re.search(r" r--s .* /memfd:", Path("/proc/self/maps").read_text()))
 
 
-def feed(step, model, tell, poisoned: bool) -> list[int]:
+def feed(step, model, tell, process: int, poisoned: bool) -> list[int]:
     """Each loss has a random part, so a round's mean loss tells which contributions it summed.
 
     A contribution is logged before its last backward pass.
@@ -184,6 +184,8 @@ def feed(step, model, tell, poisoned: bool) -> list[int]:
         numbers = batch.tolist()
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
         gradient = torch.from_numpy(gradient_of(numbers))
+        if os.getpid() != process and numbers[0] // MICRO_BATCH % 160 in (0, 1, 2, 3, 80):
+            gradient = 2 * gradient  # A twin errs now and then: in all pods, or in one.
         product = (model.weight * gradient).sum()
         if model.ballast is not None:
             product = product + model.ballast.view(-1) @ (model.scales * gradient).view(-1)

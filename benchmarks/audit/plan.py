@@ -54,7 +54,8 @@ class JobPlan(NamedTuple):
     evaluates: float = math.inf
 
 
-TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
+# These are to code and to stream, which a job that may twin seldom does.
+TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False, "mirror": False}
 ONE_MODEL = TUNED | {"max_local_steps": 1}
 JOBS = (
     JobPlan("exact", (0, 0, 1, 1), ONE_MODEL | {"mode": "rate-only"}),
@@ -77,8 +78,9 @@ JOBS = (
     JobPlan("varied", (2, 0), TUNED | {"quorum": 1}, has_state=True, evaluates=0.6),
     # A step takes seconds at its grant, which therefore binds on a crowded machine too.
     JobPlan("heavy", (1, 2), ONE_MODEL | {"mode": "rate-only"}, ballast=8),
-    JobPlan("coded", (1, 1, 2, 2), {"min_bits": 2.7}, outcome="finished"),
+    JobPlan("coded", (1, 1, 2, 2), {"min_bits": 2.7, "mirror": False}, outcome="finished"),
     JobPlan("mirrored", (1, 1, 2, 2), {"pin": (32, 1, "mirror")}, outcome="finished"),
+    JobPlan("twinned", (0, 0, 2, 2), {"pin": (32, 1, "twin")}, outcome="finished"),
     # Large enough for its machine to shard the update, and so too large for this spine.
     JobPlan("sharded", (0, 0, 0), {"mode": "rate-only"}, outcome="finished", ballast=256),
 )

@@ -282,7 +282,9 @@ def no_harm_by_default(job: JobRecord):
         least = options.get("min_bits", 0 if is_tried else harmless)
         allowed = bits >= least and accumulation <= options.get("max_accumulation", 1)
         allowed &= not (streamed and options.get("max_local_steps") == 1)
-        allowed &= streamed or not landing or bool(options.get(landing))  # Mirror or rest.
+        # To mirror or rest needs the owner's word. To twin needs only that they said nothing.
+        is_asked = "mirror" not in options if landing == "twin" else options.get(landing)
+        allowed &= streamed or not landing or bool(is_asked)
         if pin := options.get("pin"):
             # A group that knows of no other pod does not stream.
             allowed = entry.setting in (list(pin), [32, pin[1], ""])

@@ -79,6 +79,13 @@ def right_sum_mirrored(record):
     _mirrored(record).gots[-1]["sum"] = "other"
 
 
+def right_sum_twinned(record):
+    """All pods apply one sum, which has a wrong prediction."""
+    rounds = _job(record, "twinned").explained_rounds[9:]
+    for got in next(it for it in rounds if it.got["setting"][2] == "twin").gots:
+        got["sum"] = "other"
+
+
 def one_model_between_steps(record):
     got = record.of("got", job="thin", rank=2, outcome="applied")[9]
     got["after"] = record.of("sent", job="thin", rank=2, step=got["step"] + 1)[0]["own"]
@@ -163,6 +170,12 @@ def no_harm_by_default_streamed(record):
 def no_harm_by_default_mirrored(record):
     for entry in _entries(record, "exact"):
         entry["configuration"]["setting"] = [32.0, 1, 1, "mirror"]
+
+
+def no_harm_by_default_twinned(record):
+    """Its owner has forbidden that."""
+    for entry in _entries(record, "coded"):
+        entry["configuration"]["setting"] = [32.0, 1, 1, "twin"]
 
 
 def no_harm_by_default_pinned(record):
