@@ -305,8 +305,8 @@ class Attempt:
         exchange = self._exchange
         if tensors == len(exchange.buffers.shapes) and exchange.rank not in self._parts:
             own = exchange.buffers.gradient
-            if self._keeper and self._keeper.terms is not None:
-                own = sum(self._keeper.terms, np.zeros_like(own))
+            if self._keeper and self._keeper.lane is not None:
+                own = self._keeper.lane
             self._add(exchange.rank, coded(own, self._bits))
 
     def merge(self, stamp: Stamp, label: Label, values: Floats) -> None:

@@ -11,7 +11,7 @@ from cotune.history.check import check
 from cotune.history.events import RoundAborted, RoundApplied
 from cotune.history.files import read_history
 from cotune.worker import run_worker
-from cotune.worker.kinds.twinning import MISPREDICTED, MOST_MISSES
+from cotune.worker.kinds.twinning import MISPREDICTED, MOST_MISSES, Twinning
 from rigs.explorer import broken
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
@@ -134,6 +134,22 @@ def test_errors_that_give_all_pods_one_wrong_sum_are_misses_or_else_the_check_fi
     assert trainers[0].wrong == [2] and trainers[0].state == trainers[1].state
     (violation,) = check(read_history(tmp_path)).violations
     assert "step 2" in str(violation) and "another gradient" in str(violation)
+
+
+def test_what_a_twin_writes_after_its_check_is_never_added(monkeypatch):
+    shared, check_of = [], Twinning._check
+
+    class Restless(Toy):
+        async def predictions(self, hints):
+            shared.extend((predicted := await super().predictions(hints)).values())
+            return predicted
+
+    def checking(*given):
+        shared.pop()[:] = 7
+        return check_of(*given)
+
+    monkeypatch.setattr(Twinning, "_check", checking)
+    assert not any(it.missed for it in run([0, 1], Restless, 3)[0].commits)
 
 
 def test_a_miss_in_each_epoch_is_borne(caplog):

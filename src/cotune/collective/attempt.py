@@ -1,7 +1,6 @@
 """One worker's part in one attempt at a round."""
 
 import asyncio
-from collections.abc import Sequence
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -15,7 +14,6 @@ from cotune.collective.reducer import PodReducer
 from cotune.collective.slots import Stale
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Stamp
-from cotune.core.gradients import Values
 from cotune.core.measurements import Transfer
 
 
@@ -36,6 +34,8 @@ class TreeAttempt:
         self.keeper, self._hash = keeper, 0
         self.stamp, self.post = stamp, Post(seat, stamp, courier)
         self.reducer = PodReducer(self.post, spine.is_exact)
+        if keeper and keeper.lane is not None:
+            self.reducer.gradient = keeper.lane
         self._seat, self._spine = seat, spine
         self._loop = asyncio.get_running_loop()
         self._tasks: list[asyncio.Task[None]] = []
@@ -98,13 +98,11 @@ class TreeAttempt:
     async def _run(self, duty: Duty) -> None:
         post, reducer = self.post, self.reducer
         try:
-            own = reducer.gradient[duty.chunk.start : duty.chunk.stop]
-            if self.keeper and self.keeper.terms is not None:
-                own = await self._add_lane(duty, self.keeper.terms)
-            terms = await reducer.reduce_scatter(duty, own)
+            terms = await reducer.reduce_scatter(duty)
             if self.keeper:
                 terms = terms and [await self._mirror(self.keeper, duty, terms)]
             elif duty.parent is None:
+                own = reducer.gradient[duty.chunk.start : duty.chunk.stop]
                 terms = await self._spine.sum(post, duty, own, terms)
             else:
                 await self._spine.assist(post, duty)
@@ -116,19 +114,12 @@ class TreeAttempt:
             if not self._left:
                 self._conclude(None)
 
-    async def _add_lane(self, duty: Duty, gradients: Sequence[Values]) -> Values:
-        chunk, is_lent = duty.chunk, duty.parent in self._seat.near
-        total = np.frombuffer(self.post.take(4 * (chunk.stop - chunk.start), is_lent), np.float32)
-        terms: list[Payload] = [each[chunk.start : chunk.stop].data for each in gradients]
-        await self.post.work.add(chunk, add_up, terms, total)
-        return total
-
     async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
         """Even one term is added to 0, so that no -0 tells it from a sum with idle workers."""
         seat, chunk = self._seat, duty.chunk
         by_rank = dict(zip((seat.rank, *duty.children), terms, strict=True))
         terms = [by_rank[rank] for rank in sorted(by_rank)]
-        total, is_lane = terms[0], keeper.terms is not None
+        total, is_lane = terms[0], keeper.lane is not None
         if duty.children or not is_lane:
             total = self.post.take(4 * (chunk.stop - chunk.start), is_lent=False)
             await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))

@@ -1,6 +1,6 @@
 """What the step loop asks of whatever sums a gradient over a job's workers."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Protocol, TypeAlias
 
 from msgspec import Struct
@@ -104,8 +104,8 @@ class Courier(Protocol):
 class Keeper(Protocol):
     """Makes an attempt mirrored: its result is one pod's sum, added in the order of the ranks."""
 
-    # In place of this worker's gradient: their sum, in order. The result is then not hashed.
-    terms: Sequence[Values] | None
+    # If given, it stands for this worker's gradient, and the result is not hashed.
+    lane: Values | None
 
     async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:
         """On a chunk's owner. Returns its pod's sum, or another's that is to stand for it."""

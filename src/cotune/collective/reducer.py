@@ -38,9 +38,10 @@ class PodReducer:
         # Of the chunks that this worker owns.
         self.is_finite = True
 
-    async def reduce_scatter(self, duty: Duty, own: Values) -> list[Payload]:
+    async def reduce_scatter(self, duty: Duty) -> list[Payload]:
         """On the chunk's owner, returns the terms of the pod's sum, for one job to add and code."""
         post, chunk, rank = self._post, duty.chunk, self._post.seat.rank
+        own = self.gradient[chunk.start : chunk.stop]
         terms: list[Payload] = [own.data]
         for child in duty.children:
             terms.append(await post.receive(Label(Kind.PARTIAL, child, rank, duty.number)))

@@ -1,6 +1,6 @@
 """The sums of steps that send no gradient. A pod keeps its own, for any other that got it wrong."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from cotune.codecs.interface import Payload
 from cotune.collective.core.plan import Plan
@@ -24,11 +24,11 @@ class KeptSums:
         self,
         stamp: Stamp,
         keeps: bool,
-        terms: Sequence[Values] | None = None,
+        lane: Values | None = None,
         source: int | None = None,
     ) -> None:
         """`source` is the pod whose sum is to stand for this one's."""
-        self._stamp, self._keeps, self.terms, self.source = stamp, keeps, terms, source
+        self._stamp, self._keeps, self.lane, self.source = stamp, keeps, lane, source
         self._kept[stamp.step] = stamp, {}
 
     async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:

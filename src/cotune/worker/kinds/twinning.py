@@ -11,25 +11,27 @@ predictions had those hashes, and goes one of three ways:
 journal/twinned-rounds.md has the other designs.
 """
 
-import asyncio
 from collections import deque
 from collections.abc import Mapping
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.spec import FP32
 from cotune.core.configuration import Stamp
-from cotune.core.gradients import Values
+from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
+from cotune.transport.segments import shared_zeros
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.lanes import predictors
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.kinds.step import Decided, contribute, decide
 from cotune.worker.kinds.summing import Summing
+from cotune.worker.predictions import add_lane, digest_of
 from cotune.worker.rounds import Rounds
 from cotune.worker.trainer import Applied, Assignment, Commit
 from cotune.worker.trip import Trip
@@ -40,8 +42,6 @@ MISPREDICTED = (
     "its twins get other gradients than the ranks that they stand for, as with unlike processors "
     "or thread counts, or a pass that depends on what only its own process holds"
 )
-# To hash more would hold up the sockets.
-_MOST_INLINE_BYTES = 1 << 25
 # In a `VOTE`'s label, beside the ballot's 0.
 _OF_CHECK = 1
 
@@ -56,12 +56,6 @@ class _Claim(NamedTuple):
 _encode = msgspec.msgpack.Encoder().encode
 _decode_claim = msgspec.msgpack.Decoder(_Claim).decode
 _decode_miss = msgspec.msgpack.Decoder(str).decode
-
-
-async def _digest(values: Values) -> int:
-    if values.nbytes <= _MOST_INLINE_BYTES:
-        return xxh3_64_intdigest(values.data)
-    return await asyncio.to_thread(xxh3_64_intdigest, values.data)
 
 
 class Twinning:
@@ -88,18 +82,17 @@ class Twinning:
         own = await contribute(context, rounds, *given)
         contributed, gradient = rounds.clock(), context.trainer.gradient
         rounds.cast(own, digest)
-        claim = _Claim(await _digest(gradient), own.hint)
+        claim = _Claim(await digest_of(gradient), own.hint)
         claims = await self._swap_claims(trip, assignment, claim)
         claimed = rounds.clock()
         hints = {rank: its.hint for rank, its in claims.items()}
         predicted = await context.trainer.predictions(hints) if claims else {}
-        digests = {rank: await _digest(values) for rank, values in predicted.items()}
+        digests = await add_lane(self._rank, gradient, predicted, self._lane) if claims else {}
         checked = rounds.clock()
         if miss := await self._tell_pods(trip, stamp, self._check(claims, digests)):
             await self._begin_without_twins(stamp)
         else:
-            lane = {self._rank: gradient, **predicted} if claims else {}
-            rounds.sums.begin(stamp, True, [lane[it] for it in sorted(lane)])
+            rounds.sums.begin(stamp, True, self._lane)
             rounds.begin(FP32, keeper=rounds.sums)
         step = await decide(rounds, own, digest, self._apply, contributed)
         self._open = stamp
@@ -110,6 +103,13 @@ class Twinning:
             vote = replace(vote, all_compute_s=all_s, compute_and_spine_s=own.compute_s + spine_s)
         added = {self._rank: claim.digest} | ({} if miss else digests)
         return step._replace(vote=vote, gradients=tuple(added.items()))
+
+    @cached_property
+    def _lane(self) -> Floats:
+        """A pod of one keeps this as its sum. It is next written once all ranks have claimed."""
+        rank, count = self._rank, len(self._context.trainer.gradient)
+        is_lent = len(self._rounds.plan.pod(rank).machine(rank)) > 1
+        return shared_zeros(count) if is_lent else np.zeros(count, np.float32)
 
     async def _swap_claims(
         self, trip: Trip, assignment: Assignment, own: _Claim
@@ -142,7 +142,7 @@ class Twinning:
         await rounds.parcels.gather(stamp, Kind.BALLOT, rounds.plan.pods)
         if (source := _source(self._misses_of(stamp))) is None:
             return rounds.begin(FP32)
-        rounds.sums.begin(stamp, False, (), source)
+        rounds.sums.begin(stamp, False, self._lane, source)
         return rounds.begin(FP32, keeper=rounds.sums)
 
     def _misses_of(self, stamp: Stamp) -> dict[int, str]:
