@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextvars import ContextVar
 from datetime import timedelta
-from functools import partial, reduce
+from functools import partial, partialmethod, reduce
 from types import SimpleNamespace
 from typing import Any, ClassVar
 
@@ -92,6 +92,21 @@ def seal_own_groups() -> None:
     """A script may send weights, metrics and predictions before it has made a job."""
     if path := ticket_path(os.environ):
         seal_groups(read_ticket(path))
+
+
+def stand_alone() -> None:
+    """In a twin, where a collective would hang. A gather gives it its own values from all ranks."""
+
+    def call(own: str, _: object, outputs: Any = (), *others: Any, **__: Any) -> _Done:
+        if own in ("allgather", "all_gather_single"):
+            [mine] = tree_leaves(others[0])
+            for each in tree_leaves(outputs):
+                each.detach().view(-1, mine.numel()).copy_(mine.detach().flatten())
+        return _Done(outputs)
+
+    for name in _STOCK:
+        if (own := _OLDER_NAMES.get(name, name)) in (*_SHORT_FORMS, "barrier"):
+            setattr(dist.ProcessGroup, name, partialmethod(partial(call, own)))
 
 
 def interruptible_while(is_so: Callable[[], bool]) -> contextlib.AbstractContextManager[None]:

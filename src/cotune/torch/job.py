@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import nullcontext
 from typing import Any, cast
 
 from torch import Tensor, nn
@@ -33,11 +34,8 @@ class Step(SessionStep[Batch]):
         self.trial: Trial | None = None
         self._spent = self._batches.spent(self.progress, self.all_micro_batches)
 
-    def __iter__(self) -> Iterator[Batch]:
-        while self.has_more:
-            yield self.next_batch()
-            self.mirror.end_pass()
-        self.pass_writes.end()
+    def _scripts_pass(self) -> Any:
+        return nullcontext()
 
     def peek(self, most: int) -> list[Batch]:
         if not self.taken and self.can_load:

@@ -9,7 +9,7 @@ from typing import Any
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed import ProcessGroup
 
-from cotune.core.configuration import MIRROR, REST
+from cotune.core.configuration import MIRROR, REST, TWIN
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
@@ -114,6 +114,8 @@ class Options:
             if self.mirror is False:
                 raise InputError("the job is pinned to mirror, but mirror=False forbids that")
             self.mirror = True
+        if isinstance(self.pin, Sequence) and TWIN in self.pin and self.mirror is not None:
+            raise InputError("a job that is pinned to twins takes no `mirror`")
         self.rest |= isinstance(self.pin, Sequence) and REST in self.pin
         if self.rest and (self.state or self.quorum == 1):
             raise InputError("no pod can rest in a job that needs all ranks: quorum=1, or `state`")

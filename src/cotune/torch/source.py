@@ -159,6 +159,26 @@ class Source(ABC, Generic[Batch]):
     def drawn(self) -> States:
         return self._generators.capture()
 
+    def states(self) -> States:
+        """All that the next micro-batches' random numbers follow from."""
+        return self.drawn()
+
+    def first_states(self) -> States:
+        """Those that `states` lacked until a loader's process had given its first batch."""
+        return {}
+
+    def set_states(self, states: States) -> None:
+        self._generators.restore(states)
+
+    def stand_in(self, rank: int) -> None:
+        """In a twin: from the next `seek` on, it takes that rank's micro-batches."""
+        self._rank = rank
+
+    @property
+    def suits_twins(self) -> bool:
+        """A copy of this process could make any rank's micro-batches."""
+        return not self.unshared
+
     def backup(self, anew: bool) -> Mapping[str, Any] | None:
         """With it a replacement could go on with this rank's data. None if the last still does."""
         return None

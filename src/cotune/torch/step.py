@@ -1,6 +1,7 @@
 """One optimizer step of a session, as the training script sees it."""
 
 import math
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -37,7 +38,7 @@ class SessionStep(Generic[Batch]):
         self._learner, self._engine, self._on_commit = learner, engine, on_commit
         self._started = time.perf_counter()
         self.taken = self._samples = self._schedule_steps = 0
-        self._awaits_loss = self._has_begun = False
+        self._awaits_loss = self._has_begun = self._has_forked = False
         # Taken from the data, but not yet given to the script.
         self.loaded: deque[Batch] = deque()
         self._count = self._loss = 0.0
@@ -49,16 +50,35 @@ class SessionStep(Generic[Batch]):
         self.pass_writes, self.mirror = learner.pass_writes, learner.mirror
         # The present micro-batch is also another worker's, which is the one to count it.
         self.is_replica = False
+        self.is_twin = engine.is_twin
 
     def __iter__(self) -> Iterator[Batch]:
-        while self.has_more:
-            batch = self.next_batch()
-            with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self._ends_sum):
-                yield batch
-            self.mirror.end_pass()
-            if self._awaits_loss:
-                raise CotuneError("call step.record(loss) for each micro-batch")
-        self.pass_writes.end()
+        for _ in self.with_twins():
+            while self.has_more:
+                batch = self.next_batch()
+                with self._scripts_pass():
+                    yield batch
+                self.mirror.end_pass()
+            self.pass_writes.end()
+
+    @contextmanager
+    def _scripts_pass(self) -> Iterator[None]:
+        with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self._ends_sum):
+            yield
+        if self._awaits_loss:
+            raise CotuneError("call step.record(loss) for each micro-batch")
+
+    def with_twins(self) -> Iterator[None]:
+        """Make all of the step's passes in a loop over this, which runs once.
+
+        In a twin it runs for good, and this object is each of another rank's steps in turn.
+        """
+        if not (self._has_forked or self.committed):
+            self._has_forked = True
+            for twin, setting in self._engine.fork_twins(self.setting):
+                vars(self).update(vars(type(self)(self._learner, twin, setting, self._on_commit)))
+                yield
+        yield
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
@@ -132,6 +152,8 @@ class SessionStep(Generic[Batch]):
     @contextmanager
     def update(self) -> Iterator[bool]:
         """Exchanges and votes. If it gives True, `.grad` is the mean: step the optimizers then."""
+        if self.is_twin:  # The script has left its loop, but still holds the iterator.
+            os._exit(0)
         if self.committed:
             raise CotuneError("this step is already committed")
         if self.has_more:

@@ -242,6 +242,28 @@ class Batches(Source[Batch]):
         self._deal_is_stale = True
         self._deal_from(position)
 
+    @property
+    def suits_twins(self) -> bool:
+        """A stream's place is in the processes that read it."""
+        is_apart = not self._indexed and bool(getattr(self._loader, "num_workers", None))
+        return super().suits_twins and not is_apart
+
+    def stand_in(self, rank: int) -> None:
+        super().stand_in(rank)
+        if self._loading and self._indexed:
+            self._loading.do_without_processes(self._batches)
+        # No deal is then that of its own sampler.
+        self._even, self._deal_is_stale, self.keeps_marks = dealing.Deal(()), True, False
+
+    def states(self) -> States:
+        return super().states() | (self._loading.states() if self._loading else {})
+
+    def first_states(self) -> States:
+        return self._loading.first_states() if self._loading else {}
+
+    def set_states(self, states: States) -> None:
+        super().set_states(self._loading.take_states(states) if self._loading else states)
+
     def step_done(self) -> None:
         self._mark = self._opening = self._resized = None
         self._earliest, self._has_stepped = self._earliest + 1, True

@@ -9,18 +9,24 @@ from functools import partial
 from itertools import chain, islice
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeAlias
 
 import msgspec
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+from torch.utils.data._utils import worker
 
 from cotune.torch.generators import Generators, Seeding, States, mix, parts_of
 from cotune.torch.tensors.memory import raw
+from cotune.torch.tools import swapped
 
 # Among a process's states, this holds the counts of its own copy of the dataset.
 _COUNTS = "counts"
 _EPOCH = re.compile(r"_*(cur(rent)?_)?epoch(_?(count|counter|idx|index))?")
+_TURN, _OF_PROCESS = "turn", re.compile(r"(\d+): (.*)")
+
+# From a process: its number; its states now, as it began and as it opened a stream; and a batch.
+_Loaded: TypeAlias = tuple[int, States, States | None, States | None, Any]
 
 
 class Processes(msgspec.Struct):
@@ -66,6 +72,11 @@ class Loading:
         self._loader: DataLoader[Any] | None = None
         # A stream's process tells its counts here as it ends an epoch, as no batch follows.
         self._ends: Connection | None = None
+        # By process, its generators before its first batch.
+        self._first: dict[int, States] = {}
+        # In a twin: the worker's iterator, which must never try to end the worker's processes.
+        self._inherited: object = None
+        self._generators = Generators({})
 
     @property
     def seeder(self) -> torch.Generator:
@@ -73,6 +84,49 @@ class Loading:
 
     def restart(self, processes: Processes) -> None:
         self.processes, self._loader = processes, None
+
+    def states(self) -> States:
+        """Of its processes' generators, and whose turn it is."""
+        if not (count := self._user_loader.num_workers):
+            return {}
+        return _flatten(self.processes.states) | {_TURN: b"%d" % (self.processes.turn % count)}
+
+    def first_states(self) -> States:
+        return _flatten(self._first)
+
+    def take_states(self, states: States) -> States:
+        """In a twin. It returns those that are not of its processes."""
+        rest, held = dict(states), self.processes.states
+        self.processes.turn = int(rest.pop(_TURN, self.processes.turn))
+        for match in filter(None, map(_OF_PROCESS.fullmatch, states)):
+            held[int(match[1])] = held.get(int(match[1]), {}) | {match[2]: rest.pop(match[0])}
+        return rest
+
+    def do_without_processes(self, batches: object) -> None:
+        """In a twin, which can start none. It loads each batch as its process would have."""
+        loader = self._user_loader
+        if self._inherited or not loader.num_workers:
+            return
+        self._inherited, self.processes.states = (batches, self._loader), {}
+        if loader.worker_init_fn:
+            info = worker.WorkerInfo(
+                id=0, num_workers=loader.num_workers, seed=0, dataset=loader.dataset
+            )
+            with swapped(worker, _worker_info=info):
+                loader.worker_init_fn(0)
+        self._generators.add(parts_of((loader.dataset, loader.collate_fn), "process"))
+
+    def _load_here(self, indices: Any) -> Any:
+        loader, generators, states = self._user_loader, self._generators, self.processes.states
+        process = self.processes.turn % loader.num_workers
+        own, threads = generators.capture(), torch.get_num_threads()
+        generators.restore(states.get(process, {}))
+        torch.set_num_threads(1)
+        batch = loader.collate_fn(fetch(loader.dataset, indices, loader.batch_sampler is not None))
+        torch.set_num_threads(threads)
+        states[process], self.processes.turn = generators.capture(), process + 1
+        generators.restore(own)
+        return batch
 
     def draws_seed(self, epoch: int) -> bool:
         return epoch == 0 or not self._user_loader.persistent_workers
@@ -112,6 +166,8 @@ class Loading:
 
     def indexed(self, indices: Iterator[Any], seeds: Iterator[int] | None = None) -> Iterator[Any]:
         """Each of `seeds` is for the process that loads that batch."""
+        if self._inherited:
+            return map(self._load_here, indices)
         # PyTorch begins with process 0, so those whose turn is past first load a batch to drop.
         first = list(islice(indices, 1))
         decoys = first * (self.processes.turn % max(self._user_loader.num_workers, 1))
@@ -127,8 +183,10 @@ class Loading:
         batches = islice(self._loader, decoys, None)
         return map(self._note_process, batches) if self._loader.num_workers else batches
 
-    def _note_process(self, loaded: tuple[int, States, States | None, Any]) -> Any:
-        process, self.processes.states[loaded[0]], at_opening, batch = loaded
+    def _note_process(self, loaded: _Loaded) -> Any:
+        process, self.processes.states[loaded[0]], first, at_opening, batch = loaded
+        if first:
+            self._first[process] = first
         if at_opening:
             self.processes.at_opening[process] = at_opening
         self.processes.turn = process + 1
@@ -162,6 +220,10 @@ class Loading:
             prefetch_factor=loader.prefetch_factor,
             persistent_workers=loader.persistent_workers,
         )
+
+
+def _flatten(by_process: dict[int, States]) -> States:
+    return {f"{at}: {name}": it for at, states in by_process.items() for name, it in states.items()}
 
 
 class _Feed(Iterable[Any]):
@@ -260,7 +322,7 @@ class _InProcess:
         """For one batch."""
         self._seeding = self._generators.seeding(mix(seed, "load"))
 
-    def collate(self, samples: Any) -> tuple[int, States, States | None, Any]:
+    def collate(self, samples: Any) -> _Loaded:
         batch, self._batches = self.make_batch(samples), self._batches + 1
         if seeding := self._seeding:
             self._seeding = None
@@ -271,7 +333,8 @@ class _InProcess:
             self._generators.restore(self._after_decoy)
             self.decoys = 0
         at_opening, self._at_opening = self._at_opening, None
-        return self._process, self._states(), at_opening, batch
+        first = self._after_decoy if self._batches == 1 else None
+        return self._process, self._states(), first, at_opening, batch
 
     def _find_generators(self) -> None:
         self._generators.add(parts_of((self._dataset, self.user_collate), "process"))

@@ -1,6 +1,6 @@
 """What carries a job's steps: the cluster, or plain PyTorch."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -28,6 +28,8 @@ class Engine:
     is_slow = False
     # The script's thread runs the job's code, or a handler to which that has passed a signal.
     is_in_job = False
+    # This process is a worker's twin, which makes passes and nothing else.
+    is_twin = False
 
     @property
     def step_is_aborted(self) -> bool:
@@ -53,6 +55,10 @@ class Engine:
 
     def back_up(self, own: Mapping[str, object]) -> None:
         """Gives other ranks what stands for these own parts, should this one die."""
+
+    def fork_twins(self, setting: Setting) -> Iterator[tuple["Engine", Setting]]:
+        """Before a step's first micro-batch. Only in a twin does it give anything: its steps."""
+        return iter(())
 
     def begin(self, setting: Setting) -> None:
         """Called once a step, when the script is done with whatever it does between steps."""

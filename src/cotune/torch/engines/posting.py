@@ -16,7 +16,7 @@ from cotune.codecs.streaming import Piece
 from cotune.collective import cores
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError, Unsound
-from cotune.core.gradients import Values
+from cotune.core.gradients import Floats, Values
 from cotune.torch.boundary import StepBoundary
 from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
@@ -27,6 +27,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming import pod_reports
 from cotune.torch.streaming.streamed import Streamed
+from cotune.torch.twins.twins import Twins
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.handover import shard_count
 from cotune.worker.recovery.room import LARGE_BYTES
@@ -115,6 +116,7 @@ class PostingTrainer(Hooks):
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self.kinds = by_kind(learner, self.streamed)
         self.summary_ahead, self.summary_in = self.streamed.summary_ahead, pod_reports.summary_in
+        self.twins = Twins(learner)
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
         self._part_step = self.own_step = 0
@@ -203,7 +205,13 @@ class PostingTrainer(Hooks):
         self.requests.put(request)
         return await request.answer
 
+    async def predictions(self, hints: Mapping[int, bytes]) -> Mapping[int, Floats]:
+        found = await self.twins.predict(hints)
+        self.no_twin = self.twins.trouble
+        return found
+
     async def apply(self, commit: Commit) -> Applied:
+        self.twins.has_missed |= commit.missed
         ranks = commit.ranks or self._assignment.participants
         commit, self._is_matched = without_digests(commit, len(ranks))
         applied, gradients = await self._apply(commit), self._learner.gradients
@@ -430,6 +438,7 @@ class PostingTrainer(Hooks):
 
     def stand_by(self) -> None:
         self.is_ending = False
+        self.twins.close()
         self.streamed.drop_step()
         self._learner.resume()
         self.opened_at = self._learner.state.progress.step
@@ -437,6 +446,7 @@ class PostingTrainer(Hooks):
     def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:
         self.drop_snapshot()
         self._has_ended = False
+        self.twins.close()
         if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
         # It is kept aside, as a stage that begins from this very state need not load it.

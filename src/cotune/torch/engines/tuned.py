@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
@@ -229,6 +231,13 @@ class Tuned(Engine):
     def stepping(self, setting: Setting) -> Stepping:
         return self._trainer.kinds[setting.kind]
 
+    def fork_twins(self, setting: Setting) -> Iterator[tuple[Engine, Setting]]:
+        if not self._learner.assignment.twinned:
+            return iter(())
+        untrained = self._holding.untrained
+        twin = self._trainer.twins.begin(setting, untrained.weights * untrained.moves)
+        return twin.steps() if twin else iter(())
+
     def begin(self, setting: Setting) -> None:
         self._boundary.is_done = False
         # A streaming pod, or a trainer, takes its own writes back.
@@ -265,6 +274,8 @@ class Tuned(Engine):
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
         self._reach(Phase.COMMITTING)
+        if hint := self._trainer.twins.end(has_passed=contribution.offer is not None):
+            contribution = replace(contribution, hint=hint)
         with self._serving():
             self._trainer.note_order()
             digest = self.stepping(setting).vote()
@@ -364,6 +375,7 @@ class Tuned(Engine):
             self._loop.cancel()
             self._loop.join(CLOSING_S)
             self._trainer.close()
+            self._trainer.twins.close()
             preemption.disarm()
         with swapped(self, is_in_job=isinstance(error, LeftStep)):
             preemption.deliver()

@@ -361,6 +361,10 @@ class Buffers:
         known = ((name, view) for name, _, view in views if name in before)
         return {name: it.value(inf) for name, it in known if not it.value(0).equals(before[name])}
 
+    def present(self) -> dict[str, Value]:
+        """Inside a step."""
+        return self._before | self.written()
+
     def take_back(self, names: Iterable[str]) -> None:
         self.write({name: self._before[name] for name in names})
 

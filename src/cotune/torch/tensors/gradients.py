@@ -257,6 +257,11 @@ class Gradients:
         self.shared, self.total, self._lendable = shared, self.summed, self.summed
         self.bf16.sum_into(shared.in_bf16 if shared else None)
 
+    def add_up_in(self, values: Floats) -> None:
+        """In a twin, which takes no part in any exchange."""
+        self.shared, self._is_large, self.local = None, False, values
+        self._local_views = Views(torch.from_numpy(values), self.packing.sizes, self._views)
+
     def halves_sum(self, is_rounded: bool) -> bool:
         """Whether a summed step is halved. It `is_rounded` under any codec but fp32."""
         return is_rounded and self.shared is not None

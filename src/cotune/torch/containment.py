@@ -1,0 +1,161 @@
+"""Forks a copy of the process that can compute and read files, and can change nothing else.
+
+The kernel sees to that, so it holds for native code too. journal/twins.md has the design.
+"""
+
+import ctypes
+import fcntl
+import gc
+import mmap
+import os
+import platform
+import resource
+import signal
+import stat
+import struct
+import sys
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import torch
+
+# The exit code of a copy that could not be contained. It has then run nothing.
+UNCONTAINED = 77
+_OMP_PAUSE_SOFT = 1
+_PR_SET_PDEATHSIG, _PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _SECCOMP_MODE_FILTER = 1, 22, 38, 2
+_MAP_FIXED = 0x10
+# Shared memory of up to this size may well be a progress bar's lock, so the copy gets its own.
+_SMALL_BYTES = 1 << 16
+
+# System calls, by their numbers on x86-64. No descriptor that the copy has leads to the outside.
+_ON_DESCRIPTORS = 0, 1, 3, 7, 8, 17, 19, 20, 23, 32, 217, 221, 270, 271, 295
+_ON_METADATA = 4, 5, 6, 21, 79, 89, 137, 138, 262, 267, 269, 332
+_ON_MEMORY = 9, 10, 11, 12, 25
+_ON_OWN_THREADS = 13, 14, 15, 24, 60, 131, 158, 202, 203, 204, 219, 231, 273, 309, 334
+_ON_CLOCKS = 35, 38, 96, 98, 100, 228, 229, 230
+_QUESTIONS = 39, 63, 99, 102, 104, 107, 108, 110, 186, 318
+_MADVISE, _CLONE, _FCNTL, _OPENAT, _PRLIMIT = 28, 56, 72, 257, 302
+_MADV_REMOVE, _CLONE_THREAD, _F_DUPFD_CLOEXEC = 9, 0x10000, 1030
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+
+# Classic BPF, over a `struct seccomp_data`: see seccomp(2).
+_LOAD, _IF_EQUAL, _IF_ABOVE, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x25, 0x45, 0x06
+_NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT, _X86_64 = 0, 4, 16, 0xC000003E
+# A refused call seems not to exist, as glibc then tries `clone` in place of `clone3`.
+_ALLOW, _REFUSE = (_RETURN, 0, 0, 0x7FFF0000), (_RETURN, 0, 0, 0x50000 | 38)
+
+_libc = ctypes.CDLL(None)
+
+
+def is_possible() -> bool:
+    return (sys.platform, platform.machine()) == ("linux", "x86_64")
+
+
+def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
+    """As `os.fork`. The copy keeps these descriptors, and the shared mappings that begin there.
+
+    It dies with the calling thread, and must end by `os._exit`.
+    """
+    if not is_possible():
+        raise OSError("a copy of the process can be contained only under Linux on x86-64")
+    # A copy would wait forever for OpenMP's threads, unless they have been ended.
+    pause = getattr(_libc, "omp_pause_resource_all", None)
+    has_paused, parent = pause and pause(_OMP_PAUSE_SOFT) == 0, os.getpid()
+    if copy := os.fork():
+        return copy
+    try:
+        gc.freeze()  # No finalizer of the original's garbage is to run.
+        for number in signal.valid_signals():
+            if callable(signal.getsignal(number)):
+                signal.signal(number, signal.SIG_DFL)
+        _control(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent:
+            raise ProcessLookupError
+        with suppress(OSError):  # If memory runs out, the copy is the one to go.
+            Path("/proc/self/oom_score_adj").write_text("1000")
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        _detach_files(descriptors)
+        _detach_shared_memory(addresses)
+        _filter_system_calls()
+        sys.dont_write_bytecode = True
+        sys.addaudithook(_refuse_pipes)
+        if not has_paused:
+            torch.set_num_threads(1)
+    except BaseException:
+        os._exit(UNCONTAINED)
+    return 0
+
+
+def _detach_files(kept: Collection[int]) -> None:
+    """One that is only read gets a position of its own. All else leads nowhere."""
+    paths, nowhere = list(Path("/proc/self/fd").iterdir()), os.open(os.devnull, os.O_RDWR)
+    for path in paths:
+        if (number := int(path.name)) in kept or not path.is_symlink():
+            continue
+        flags = fcntl.fcntl(number, fcntl.F_GETFL)
+        if path.is_file() and not flags & (os.O_ACCMODE | os.O_PATH):
+            own = os.open(path, os.O_RDONLY)
+            os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
+            os.dup2(own, number)
+            os.close(own)
+        else:
+            os.dup2(nowhere, number)
+
+
+def _detach_shared_memory(kept: Collection[int]) -> None:
+    """A write to a mapped file, or to much that other processes see, then ends the copy."""
+    for line in Path("/proc/self/maps").read_text(errors="replace").splitlines():
+        span, rights, *_ = line.split()
+        start, stop = (int(each, 16) for each in span.split("-"))
+        if rights[1::2] != "ws" or start in kept:
+            continue
+        place, size = ctypes.c_void_p(start), ctypes.c_size_t(stop - start)
+        if _libc.mprotect(place, size, mmap.PROT_READ):
+            raise OSError
+        if size.value <= _SMALL_BYTES and " /dev/" in line:
+            content = ctypes.string_at(start, size.value)
+            flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED
+            _libc.mmap(place, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, ctypes.c_long(0))
+            ctypes.memmove(start, content, size.value)
+
+
+def _refuse_pipes(event: str, arguments: tuple[Any, ...]) -> None:
+    """To the filter a named pipe is a file, but whoever reads it takes its data from others."""
+    is_named = event == "open" and not isinstance(arguments[0], int)
+    if is_named and os.path.exists(arguments[0]) and stat.S_ISFIFO(os.stat(arguments[0]).st_mode):
+        raise PermissionError(arguments[0])
+
+
+def _filter_system_calls() -> None:
+    code = b"".join(struct.pack("HBBI", *it) for it in _filter())
+    held = ctypes.create_string_buffer(code)
+    program = ctypes.create_string_buffer(struct.pack("HP", len(code) // 8, ctypes.addressof(held)))
+    _control(_PR_SET_NO_NEW_PRIVS, 1)
+    _control(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER, ctypes.addressof(program))
+
+
+def _filter() -> Iterator[tuple[int, int, int, int]]:
+    """Each instruction has its code, the jumps if its test holds and if not, and a value."""
+    yield from ((_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _REFUSE)
+    yield _LOAD, 0, 0, _NUMBER_AT
+    harmless = _ON_DESCRIPTORS, _ON_METADATA, _ON_MEMORY, _ON_OWN_THREADS, _ON_CLOCKS, _QUESTIONS
+    for number in sum(harmless, ()):
+        yield from ((_IF_EQUAL, 0, 1, number), _ALLOW)
+    # The tests of one argument end in `_ALLOW`, or else jump past it.
+    for number, argument, *tests in (
+        (_OPENAT, 2, (_IF_ANY_BIT, 1, 0, _WRITING)),
+        (_CLONE, 0, (_IF_ANY_BIT, 0, 1, _CLONE_THREAD)),
+        (_MADVISE, 2, (_IF_EQUAL, 1, 0, _MADV_REMOVE)),
+        (_FCNTL, 1, (_IF_EQUAL, 1, 0, _F_DUPFD_CLOEXEC), (_IF_ABOVE, 1, 0, fcntl.F_SETFL)),
+        (_PRLIMIT, 0, (_IF_EQUAL, 0, 1, 0)),
+    ):
+        yield _IF_EQUAL, 0, len(tests) + 3, number
+        yield from ((_LOAD, 0, 0, _ARGUMENTS_AT + 8 * argument), *tests, _ALLOW, _REFUSE)
+    yield _REFUSE
+
+
+def _control(option: int, first: int, second: int = 0) -> None:
+    if _libc.prctl(option, *map(ctypes.c_ulong, (first, second, 0, 0))):
+        raise OSError

@@ -1,0 +1,1 @@
+"""Copies of a worker's process, which predict other ranks' gradients so that none need cross."""

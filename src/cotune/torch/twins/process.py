@@ -1,0 +1,112 @@
+"""One twin's process, and what it shares with its worker."""
+
+import asyncio
+import mmap
+import os
+import pickle
+import signal
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import accumulate
+from threading import Thread
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from cotune.core.gradients import Floats
+from cotune.torch import containment
+from cotune.torch.tensors.memory import address
+
+# A message is written at once, so only a twin that hangs takes so long over one.
+_MESSAGE_S = 1.0
+# As in PyTorch's own memory, since a kernel's rounding may depend on it.
+_ALIGNMENT = 64
+
+
+class Weights:
+    """Copies of these tensors, in memory that the twins see."""
+
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        self._tensors = tensors
+        *starts, size = accumulate(
+            (it.nbytes + -it.nbytes % _ALIGNMENT for it in tensors), initial=0
+        )
+        memory = torch.frombuffer(mmap.mmap(-1, size), dtype=torch.uint8)
+        self.address, self._copies = address(memory), list[Tensor]()
+        for start, tensor in zip(starts, tensors, strict=True):
+            values = memory[start : start + tensor.nbytes].view(tensor.dtype)
+            strides = torch.empty_like(tensor, device="meta").stride()
+            self._copies.append(values.as_strided(tensor.shape, strides))
+
+    @torch.no_grad()
+    def publish(self) -> None:
+        torch._foreach_copy_(self._copies, [*self._tensors])
+
+    def adopt(self) -> None:
+        """In a twin, for good."""
+        for tensor, copy in zip(self._tensors, self._copies, strict=True):
+            tensor.data = copy
+
+
+class Process:
+    """Making one forks. It then exists on both sides, and `is_copy` says which this is."""
+
+    def __init__(self, weights: Weights, values: int) -> None:
+        self.gradient: Floats = np.frombuffer(mmap.mmap(-1, 4 * values), np.float32)
+        workers, copys = socket.socketpair()
+        pid = containment.fork([copys.fileno()], [weights.address, self.gradient.ctypes.data])
+        self.is_copy = not pid
+        self._socket, other = (copys, workers) if self.is_copy else (workers, copys)
+        other.close()
+        if self.is_copy:  # It may make no call that is only for sockets.
+            self._reader, self._writer = (open(os.dup(copys.fileno()), it) for it in ("rb", "wb"))  # noqa: SIM115
+            return
+        self._socket.settimeout(_MESSAGE_S)
+        self._reader = self._socket.makefile("rb")
+        try:  # A script may reap any child, whose number another process can then get.
+            self._handle = os.pidfd_open(pid)
+        except OSError:
+            self._close()  # At which the copy ends.
+            raise
+
+    def send(self, message: object) -> None:
+        """Raises `OSError` if the other side has ended, or hangs."""
+        if self.is_copy:
+            self._writer.write(pickle.dumps(message))
+            self._writer.flush()
+        else:
+            self._socket.sendall(pickle.dumps(message), socket.MSG_NOSIGNAL)
+
+    def receive(self) -> Any:
+        """Likewise."""
+        try:
+            return pickle.load(self._reader)
+        except (EOFError, pickle.UnpicklingError):
+            raise ConnectionResetError from None
+
+    async def has_sent(self) -> None:
+        loop, is_so, number = asyncio.get_running_loop(), asyncio.Event(), self._socket.fileno()
+        loop.add_reader(number, is_so.set)
+        try:
+            await is_so.wait()
+        finally:
+            loop.remove_reader(number)
+
+    def kill(self) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._handle, signal.SIGKILL)
+        self._close()
+        # Giving its memory back takes about as long as a step.
+        Thread(target=self._reap, name="cotune-twin", daemon=True).start()
+
+    def _close(self) -> None:
+        self._reader.close()
+        self._socket.close()
+
+    def _reap(self) -> None:
+        with suppress(OSError):
+            os.waitid(os.P_PIDFD, self._handle, os.WEXITED)
+        os.close(self._handle)

@@ -1,0 +1,57 @@
+"""Whether the machine has memory and cores for twins."""
+
+import os
+import resource
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import torch
+
+# A twin may come to take this many times its worker's memory, and is then forked anew.
+GROWTH = 1.5
+# By a hierarchy's controllers: its folder, the files of its limit and use, and its spare cache.
+_CGROUPS = {
+    "": ("/sys/fs/cgroup", "memory.max", "memory.current", "inactive_file"),
+    "memory": (
+        "/sys/fs/cgroup/memory",
+        "memory.limit_in_bytes",
+        "memory.usage_in_bytes",
+        "total_inactive_file",
+    ),
+}
+
+
+def peak_bytes() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+
+
+def has_memory_for(twins: int) -> bool:
+    """All else that is in use may be workers which fork as many just now, one for each core."""
+    own = peak_bytes()
+    peers = own * (os.cpu_count() or 1)
+    needs = ((limit - used, max(GROWTH * own, min(used, peers))) for limit, used in _limits())
+    return all(free >= twins * each for free, each in needs)
+
+
+def passes_at_once() -> int:
+    """More would be slower than in turns, as their threads spin while they wait for each other."""
+    return max(1, len(os.sched_getaffinity(0)) // torch.get_num_threads())
+
+
+def _limits() -> Iterator[tuple[int, int]]:
+    """Of the machine and of each cgroup that holds this process, with the bytes in use."""
+    machine = _fields(Path("/proc/meminfo"))
+    yield machine["MemTotal:"] << 10, machine["MemTotal:"] - machine["MemAvailable:"] << 10
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if names := _CGROUPS.get(controllers):
+            root, limit, use, cache = names
+            for folder in (Path(root + str(it)) for it in (path, *Path(path).parents)):
+                with suppress(OSError, ValueError, KeyError):  # It has no limit.
+                    most, used = (int((folder / it).read_text()) for it in (limit, use))
+                    yield most, used - _fields(folder / "memory.stat")[cache]
+
+
+def _fields(path: Path) -> dict[str, int]:
+    return {it[0]: int(it[1]) for it in map(str.split, path.read_text().splitlines())}

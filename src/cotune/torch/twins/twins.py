@@ -1,0 +1,194 @@
+"""A worker's twins: one for each rank whose gradient it is to predict.
+
+The worker's own step is a plain sum's, to the bit. A prediction is used only if its hash is that of
+the rank's own gradient. So a twin may be stale, wrong or dead, and that costs only time.
+"""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+from torch import Tensor
+
+from cotune.core.configuration import Setting
+from cotune.core.gradients import Floats
+from cotune.torch.generators import States
+from cotune.torch.learner import Learner
+from cotune.torch.tensors.buffers import Value
+from cotune.torch.twins import room
+from cotune.torch.twins.process import Process, Weights
+from cotune.torch.twins.twin import Answer, Order, Twin
+
+# A twin is given up after this many seconds, and this many times its worker's own passes.
+_PATIENCE_S, _PATIENCE = 3.0, 8
+_NO_MEMORY = "the machine has too little memory for a twin"
+_ENDED = "a twin ended in its pass, as at an error, a `break` or a write to a file"
+_HUNG = "a twin hung in its pass, as it would in a collective or waiting for another thread"
+# A rank's hint if it has no micro-batch. Any other holds the states that its twins lack.
+_IDLE = b"\0"
+_decode = msgspec.msgpack.Decoder(States).decode
+
+
+@dataclass
+class _Forked:
+    process: Process
+    # As it was last told them.
+    buffers: Mapping[str, Value]
+    is_busy: bool = False
+    is_new: bool = True
+
+
+class Twins:
+    """A step is `begin` and `end` on the script's thread, and then `predict` in the step loop."""
+
+    def __init__(self, learner: Learner[Any]) -> None:
+        self._learner = learner
+        self._forked: dict[int, _Forked] = {}
+        self._weights: Weights | None = None
+        # The twins serve only the step that this describes.
+        self._due: object = None
+        self._order: Order | None = None
+        # By rank, its generators before its next passes; and this rank's, as others hold them.
+        self._theirs: dict[int, States] = {}
+        self._told: States = {}
+        self._before: States | None = None
+        self._had_hints = self.has_missed = False
+        self._began_at = self._passes_s = 0.0
+        # Why the last prediction was lacking.
+        self.trouble = ""
+
+    def begin(self, setting: Setting, moving: Sequence[Tensor]) -> Twin | None:
+        """Before a step's first micro-batch is loaded. It returns a twin only in that twin.
+
+        `moving` are the untrained weights that training changes.
+        """
+        learner, progress = self._learner, self._learner.state.progress
+        ranks = learner.assignment.predicts
+        # Much of what a script changes between steps, it changes once an epoch.
+        course = progress.epoch, ranks, len(moving)
+        if self.has_missed or self._due != (progress.step, course):
+            self.close()
+        self._due, self._before = (progress.step + 1, course), learner.batches.states()
+        self._began_at, self.trouble, buffers = time.monotonic(), "", learner.buffers.present()
+        for rank in ranks:
+            if rank in self._forked and not self._is_ready(self._forked[rank]):
+                self._drop(rank)
+            if rank not in self._forked and self._has_memory():
+                self._weights = self._weights or Weights([*learner.gradients.parameters, *moving])
+                try:
+                    process = Process(self._weights, len(learner.gradients.local))
+                except OSError as error:
+                    self.trouble = f"no twin could be forked: {error}"
+                    break
+                if process.is_copy:
+                    return Twin(learner, rank, process, self._weights)
+                self._forked[rank] = _Forked(process, buffers)
+        if self._weights:
+            self._weights.publish()
+        scaler = learner.loss_scale.scaler.state_dict() if learner.loss_scale.scaler else {}
+        assignment = msgspec.structs.replace(learner.assignment, spec=None)
+        self._order = Order(setting, assignment, progress, scaler, buffers, {})
+        self._start_ahead(room.passes_at_once() - 1)
+        return None
+
+    def end(self, has_passed: bool) -> bytes:
+        """After the last pass. It returns the hint for this rank's twins."""
+        data, before, self._before = self._learner.batches, self._before, None
+        if before is None:  # The step is of another kind, or the script has not entered its loop.
+            self.close()
+            return _IDLE * self._learner.assignment.twinned
+        self._passes_s, before = time.monotonic() - self._began_at, data.first_states() | before
+        moved = dict(data.states().items() - before.items())
+        untold = {n: before[n] for n in moved.keys() & before if before[n] != self._told.get(n)}
+        self._told |= moved
+        self._had_hints |= bool(untold)
+        self._start_ahead(room.passes_at_once())
+        return (msgspec.msgpack.encode(untold) if untold else b"") if has_passed else _IDLE
+
+    async def predict(self, hints: Mapping[int, bytes]) -> dict[int, Floats]:
+        """By rank. One whose twin has failed is left out."""
+        found, self._had_hints = {}, any(it not in (b"", _IDLE) for it in hints.values())
+        for rank, hint in hints.items():
+            states = _decode(hint) if hint not in (b"", _IDLE) else {}
+            self._theirs[rank] = self._theirs.get(rank, {}) | states
+            # One that has begun has drawn from the wrong states, and must do its passes again.
+            is_wrong = states and rank in self._forked and self._forked[rank].is_busy
+            if is_wrong and await self._answer(rank) and not self._is_ready(self._forked[rank]):
+                self._drop(rank, _ENDED)
+        for rank, hint in hints.items():
+            self._start(room.passes_at_once(), among=[it for it in hints if it not in found])
+            if rank in self._forked and (answer := await self._answer(rank)):
+                found[rank] = self._forked[rank].process.gradient
+                self._theirs[rank] |= answer.states
+                if answer.peak_bytes > room.GROWTH * room.peak_bytes():
+                    self._drop(rank)  # It may add to a list that the script empties between steps.
+            elif hint == _IDLE:
+                found[rank] = np.zeros_like(self._learner.gradients.local)
+        return found
+
+    def close(self) -> None:
+        for rank in [*self._forked]:
+            self._drop(rank)
+        self._weights = self._due = None
+        self._told, self.has_missed = {}, False
+
+    def _is_ready(self, twin: _Forked) -> bool:
+        """One that has failed since its last answer can still be replaced."""
+        try:
+            return not (twin.is_busy or twin.is_new or twin.process.receive())
+        except OSError:
+            return False
+
+    def _has_memory(self) -> bool:
+        new = self._learner.assignment.predicts
+        count = sum(it not in self._forked or self._forked[it].is_new for it in new)
+        if not (is_so := room.has_memory_for(count)):
+            self.trouble = _NO_MEMORY
+        return is_so
+
+    def _start_ahead(self, most: int) -> None:
+        """Unless hints are likely, as a pass that is made twice would upset a script's counts."""
+        has_drawn = any(self._told.get(n, it) != it for n, it in (self._before or {}).items())
+        self._had_hints |= has_drawn
+        if not self._had_hints:
+            self._start(most, among=[rank for rank, it in self._forked.items() if not it.is_new])
+
+    def _start(self, most: int, among: Sequence[int]) -> None:
+        """Those of the first so many that are not at work yet."""
+        for rank in [it for it in among if it in self._forked][:most]:
+            twin, order = self._forked[rank], self._order
+            if twin.is_busy or not order:
+                continue
+            if twin.is_new and not self._has_memory():  # A first pass has shown what it takes.
+                self._drop(rank)
+                continue
+            changed = {
+                n: it for n, it in order.buffers.items() if not it.equals(twin.buffers.get(n))
+            }
+            twin.buffers, twin.is_busy, twin.is_new = order.buffers, True, False
+            try:
+                twin.process.send(
+                    order._replace(buffers=changed, states=self._theirs.get(rank, {}))
+                )
+            except OSError:
+                self._drop(rank, _ENDED)
+
+    async def _answer(self, rank: int) -> Answer | None:
+        twin = self._forked[rank]
+        try:
+            async with asyncio.timeout(_PATIENCE_S + _PATIENCE * self._passes_s):
+                await twin.process.has_sent()
+            answer: Answer = twin.process.receive()
+        except OSError as error:
+            self._drop(rank, _HUNG if isinstance(error, TimeoutError) else _ENDED)
+            return None
+        twin.is_busy = False
+        return answer
+
+    def _drop(self, rank: int, why: str = "") -> None:
+        self._forked.pop(rank).process.kill()
+        self.trouble = why or self.trouble

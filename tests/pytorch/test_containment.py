@@ -1,0 +1,108 @@
+"""A contained copy of the process can compute, and leaves no trace."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import multiprocessing
+import os
+import signal
+import socket
+import subprocess
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+
+from cotune.torch import containment
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
+LIBC = ctypes.CDLL(None)
+
+
+def read_the_pipe(at):
+    os.read(os.open(at.folder / "pipe", os.O_RDONLY | os.O_NONBLOCK), 9)
+
+
+def connect(at):
+    socket.socket(socket.AF_UNIX).connect(at.listener.getsockname())
+
+
+def make_a_child(at):
+    if not os.fork():
+        os._exit(0)
+    at.report[0] = 1
+
+
+ACTS = {
+    "write to an open file": lambda at: os.write(at.log.fileno(), b"more"),
+    "move an open file's position": lambda at: at.read.read(3),
+    "make a file natively": lambda at: LIBC.creat(bytes(at.folder / "new"), 0o600),
+    "cut a file natively": lambda at: LIBC.open(bytes(at.folder / "data"), os.O_TRUNC),
+    "delete a file natively": lambda at: LIBC.unlink(bytes(at.folder / "data")),
+    "make a folder": lambda at: (at.folder / "new").mkdir(),
+    "lock a file": lambda at: at.report.write(fcntl.lockf(at.read, fcntl.LOCK_SH) or b"1"),
+    "write to a mapped file": lambda at: at.mapped.fill(0),
+    "write to a shared tensor": lambda at: at.large.fill_(0),
+    "count in shared memory": lambda at: setattr(at.counter, "value", 1),
+    "take a lock": lambda at: at.lock.acquire(),
+    "use a socket": lambda at: (os.write(at.near.fileno(), b"x"), os.read(at.far.fileno(), 9)),
+    "read a named pipe": read_the_pipe,
+    "connect": connect,
+    "signal": lambda at: os.kill(os.getppid(), signal.SIGUSR1),
+    "run a program": lambda at: subprocess.run(["touch", at.folder / "new"], check=False),
+    "fork": make_a_child,
+}
+
+
+def in_a_copy(act, report):
+    if not (pid := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
+        with contextlib.suppress(BaseException):
+            act()
+        os._exit(0)
+    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+
+@pytest.mark.parametrize("act", ACTS)
+def test_a_copy_changes_nothing(tmp_path, act):
+    (path := tmp_path / "data").write_bytes(b"bytes")
+    os.mkfifo(tmp_path / "pipe")
+    at, heard = SimpleNamespace(folder=tmp_path, report=mmap.mmap(-1, 1)), []
+    at.mapped, at.large = np.memmap(path, mode="r+"), torch.ones(1 << 16).share_memory_()
+    at.lock, at.counter = multiprocessing.Lock(), multiprocessing.RawValue("i")
+    with contextlib.ExitStack() as stack:
+        enter = stack.enter_context
+        at.log, at.read = enter(path.open("ab")), enter(path.open("rb", 0))
+        at.near, at.far = map(enter, socket.socketpair())
+        at.listener = enter(socket.socket(socket.AF_UNIX))
+        at.listener.bind(""), at.listener.listen(), at.listener.setblocking(False)
+        (pipe := enter((tmp_path / "pipe").open("r+b", 0))).write(b"a"), at.near.send(b"a")
+        before = signal.signal(signal.SIGUSR1, lambda *_: heard.append(1))
+        stack.callback(signal.signal, signal.SIGUSR1, before)
+        assert in_a_copy(lambda: ACTS[act](at), at.report) in (0, -signal.SIGSEGV)
+        pipe.write(b"b"), at.near.send(b"b")
+        assert pipe.read(9) == at.far.recv(9) == b"ab" and at.read.read() == b"bytes"
+        with pytest.raises(BlockingIOError):
+            at.listener.accept()
+    assert sorted(os.listdir(tmp_path)) == ["data", "pipe"]
+    assert at.large.all() and at.lock.acquire(False)
+    assert not (heard or at.counter.value or at.report[0])
+
+
+def test_a_copy_reads_files_and_has_threads(tmp_path):
+    (path := tmp_path / "data").write_bytes(b"bytes")
+    report, lock = mmap.mmap(-1, 8), multiprocessing.Lock()
+
+    def read():
+        with lock:
+            report.write(held.read() + path.read_bytes())
+
+    with path.open("rb", 0) as held:
+        held.read(2)
+        in_a_copy(
+            lambda: [it() for t in [threading.Thread(target=read)] for it in (t.start, t.join)],
+            report,
+        )
+    assert report[:] == b"tesbytes"
