@@ -78,7 +78,8 @@ def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, gauges), _ = launcher.run(train, {"max_steps": 30, "min_bits": SAFE_BITS, "pin": pin})
+    options = {"max_steps": 30, "min_bits": SAFE_BITS, "pin": pin, "mirror": False}
+    (results, gauges), _ = launcher.run(train, options)
     assert {each.setting for each in results} <= {Setting(bits, 1) for bits in (later, SAFE_BITS)}
     assert results[0].setting == Setting(SAFE_BITS, 1)
     assert results[-1].loss < results[0].loss / 2
@@ -90,7 +91,7 @@ def test_a_script_that_edits_its_gradients_gets_no_coding_noise(slow_link, tmp_p
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    sent, _ = launcher.run(centre_gradients, {"min_bits": SAFE_BITS})
+    sent, _ = launcher.run(centre_gradients, {"min_bits": SAFE_BITS, "mirror": False})
     first, *later = (bits for setting, bits in sent if setting.bits == SAFE_BITS)
     assert first < 8 and later and min(later) >= 32
 
@@ -100,26 +101,27 @@ def train_unpacked(options):
     return train(options)
 
 
-def test_a_job_mirrors_on_its_owners_word(slow_link, tmp_path):
+@pytest.mark.parametrize(("mirror", "way"), [(True, "mirror"), (None, "twin")])
+def test_a_job_mirrors_on_its_owners_word_and_else_has_twins(mirror, way, slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, _), _ = launcher.run(train, {"max_steps": 30, "mirror": True})
-    assert {each.setting for each in results[10:]} == {Setting(32, 1, landing="mirror")}
+    (results, _), _ = launcher.run(train, {"max_steps": 30, "mirror": mirror})
+    assert {each.setting for each in results[10:]} == {Setting(32, 1, landing=way)}
     assert results[-1].loss < results[0].loss / 2
 
 
-def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(slow_link, tmp_path):
+def test_a_job_with_no_twins_sums_floats_in_far_fewer_bytes_to_the_same_bits(slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, gauges), _ = launcher.run(train, {"max_steps": 7})
+    (results, gauges), _ = launcher.run(train, {"max_steps": 7, "mirror": False})
     assert {each.setting for each in results} == {Setting(16, 1)}
     assert gauges["cotune/sent_bits"] < 10
     assert re.search(r"Coded sums took .* in \d\d% of its batches", slow_link("explain", "job"))
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "plain.ticket"
     slow_link("ticket", "plain", "--out", ticket)
-    (plain, gauges), _ = launcher.run(train_unpacked, {"max_steps": 7})
+    (plain, gauges), _ = launcher.run(train_unpacked, {"max_steps": 7, "mirror": False})
     assert "cotune/sent_bits" not in gauges
     assert [(it.loss, it.grad_norm) for it in results] == [(it.loss, it.grad_norm) for it in plain]
 
@@ -140,7 +142,7 @@ def bits_of_each_step(kind):
 
     Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
     optimizer = getattr(torch.optim, kind)(model.parameters(), 1)
-    job = Job(model, optimizer, loader, max_steps=12, min_bits=0.35)
+    job = Job(model, optimizer, loader, max_steps=12, min_bits=0.35, mirror=False)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())

@@ -15,7 +15,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.overrides import Overrides
 from cotune.core.terms import Limits, under
-from cotune.torch import Job, Session
+from cotune.torch import Job, Session, containment
 from cotune.torch.generators import Generators
 from cotune.worker.core.quotas import Quotas
 from rigs.ports import free_port
@@ -310,18 +310,20 @@ class Stateful(Kept, Dataset):
 
 
 @pytest.mark.parametrize("options", [{}, {"kind": Session, "data": lambda: None}])
-def test_a_script_mirrors_only_on_its_owners_word(options):
+def test_a_script_mirrors_only_on_its_owners_word(options, monkeypatch):
     spec, mirrored = terms(**options), Setting(32, 1, landing="mirror")
-    assert not any(it.kind.keeps_off_spine for it in spec.offered)
+    assert {it.landing for it in spec.offered if it.kind.keeps_off_spine} == {"twin"}
     asked = terms(**options, mirror=True)
     assert mirrored in asked.harmless
     assert mirrored in under(spec, Overrides.parse(["mirror=True"])).harmless
     assert not under(asked, Overrides.parse(["mirror=False"])).may_mirror
     forbidden = terms(**options, mirror=False)
     assert not under(forbidden, Overrides(mirror=True)).may_mirror
-    placed = [it.placed({0: 1, 1: 1}) for it in (spec, asked, forbidden)]
+    assert not any(it.kind.keeps_off_spine for it in forbidden.offered)
+    monkeypatch.setattr(containment, "is_possible", bool)
+    placed = [it.placed({0: 1, 1: 1}) for it in (terms(**options), spec, asked, forbidden)]
     hints = [it.hint_to_mirror(compute_s=1, spine_s=5) for it in placed]
-    assert ["mirror=True" in it for it in hints] == [True, False, False]
+    assert ["mirror=True" in it for it in hints] == [True, False, False, False]
     assert not placed[0].hint_to_mirror(compute_s=1, spine_s=1)
 
 
