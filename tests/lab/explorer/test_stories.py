@@ -233,6 +233,20 @@ def test_a_job_trains_on_through_refusals_which_the_leader_knows_of_while_they_l
     assert first.at < 65 and last.step == 80 and last.at > 135
 
 
+@pytest.mark.parametrize("trouble", ["refuses", "is away", "has no controller"])
+def test_a_last_step_that_waits_for_the_store_is_stashed_at_once(monkeypatch, trouble):
+    world, flags = calm(steps=20, step_s=0.2, checkpoint_every=600), []
+    if trouble == "refuses":
+        refuse_puts(monkeypatch, world, lambda now: now < 25)
+        job = lambda: world.cluster.leader.controller.jobs[JOB]  # noqa: E731
+        world.at(19, lambda: flags.append(job_status(job(), world.loop.time()).saves_refused))
+    else:
+        cut_off(world, STORE if trouble == "is away" else CONTROLLER, 3, 22)
+    world.at(20, kill_all, world, 6)
+    assert world.run(deadline=100) and flags == [True] * (trouble == "refuses")
+    assert entered(world) == [0, 20] and not any(world.disks.values())
+
+
 @pytest.mark.parametrize(("every", "limit_s"), [(8, 60), (30, 120)])
 def test_at_the_limit_of_refusals_it_stashes_its_step_and_fails(monkeypatch, every, limit_s):
     world = calm(steps=1000, step_s=1, checkpoint_every=every)

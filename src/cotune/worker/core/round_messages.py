@@ -528,6 +528,8 @@ class Uploaded(Message, frozen=True):
     is_crossing: bool = False
     # It failed as the store answers, and will not take it.
     is_refused: bool = False
+    # As `needs_room`, it is no outcome: the upload goes on.
+    is_retried: bool = False
 
 
 class Finished(Message, frozen=True):

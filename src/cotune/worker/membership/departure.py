@@ -89,8 +89,7 @@ class Departure:
 
     @property
     def _yields_to_upload(self) -> bool:
-        trainer, grace, now = self._context.trainer, self._context.placement.grace, self._clock()
-        size = trainer.state_bytes if isinstance(trainer, TakesRoom) else 0
+        size, grace, now = _size(self._context), self._context.placement.grace, self._clock()
         has_time = now - self._began_at < min(grace / 2, grace - size / _SLOW_STASH_RATE)
         return (
             size > _LARGE_BYTES and has_time and now < self._uploader.advanced_at + _LONGEST_GAP_S
@@ -99,7 +98,9 @@ class Departure:
     async def _keep_stashed(self) -> None:
         while (live := self._unsaved) or not self._released.is_set():
             if live:
-                await self._stash(live)
+                self._tried = await _stash(
+                    self._context, live, self._setbacks(), lambda: self._unsaved and self._steady()
+                )
             await asyncio.sleep(_POLL_S)
 
     @property
@@ -111,23 +112,50 @@ class Departure:
         step = live.position[1] + self._holdings.has_sent_next(live)
         return live if step > self._saved_step or self._holdings.was_left_out else None
 
-    async def _stash(self, live: Held) -> None:
-        step, path = live.position[1], self._holdings.stash.path
-        if not live.has_outlived(self._setbacks()):
-            self._tried = live
-            return _log.error("step %d is not saved, as its loss was not finite", step)
-        if self._holdings.digests and self._holdings.digests.needs_match:
-            self._tried = live
-            words = "step %d is not stashed, as its weights were written to and not compared since"
-            return _log.error(words, step)
-        try:
-            self._tried = await Opening(self._context).stash(
-                lambda: self._unsaved and self._steady()
-            )
-        except (OSError, Unsavable) as error:
-            self._tried = live
-            return _log.error("step %d is lost, unless the store takes it: %s", step, error)
-        if self._tried:
-            words = "the store does not have step %d yet; a launch that finds %s resumes there"
-            words += ", if every pod has left a stash" * (len(live.pods) > 1)
-            _log.warning(words, step, path)
+
+async def stash_the_end(
+    context: Context,
+    steady: Callable[[], Held | None],
+    setbacks: Callable[[], Sequence[Measurement]],
+) -> None:
+    """A job's last step may wait long for a store or a controller, and a kill must not cost it."""
+    holdings, seen, tried = context.holdings, None, None
+    while True:
+        # A large save gets as long as its stash would take, as that would slow it.
+        wait_s = OVERDUE_SHARE * context.placement.grace + _size(context) / _SLOW_STASH_RATE
+        await asyncio.sleep(wait_s / 2)
+        live = holdings.live
+        before, seen = seen, live.progress if live and live.finished else None
+        if live and seen and seen == before != (tried and tried.progress):
+            tried = await _stash(context, live, setbacks(), steady)
+
+
+def _size(context: Context) -> int:
+    return context.trainer.state_bytes if isinstance(context.trainer, TakesRoom) else 0
+
+
+async def _stash(
+    context: Context,
+    live: Held,
+    setbacks: Sequence[Measurement],
+    steady: Callable[[], Held | None],
+) -> Held | None:
+    """Returns the state that has been stashed, or cannot be."""
+    holdings, step = context.holdings, live.position[1]
+    if not live.has_outlived(setbacks):
+        _log.error("step %d is not saved, as its loss was not finite", step)
+        return live
+    if holdings.digests and holdings.digests.needs_match:
+        words = "step %d is not stashed, as its weights were written to and not compared since"
+        _log.error(words, step)
+        return live
+    try:
+        kept = await Opening(context).stash(steady)
+    except (OSError, Unsavable) as error:
+        _log.error("step %d is lost, unless the store takes it: %s", step, error)
+        return live
+    if kept:
+        words = "the store does not have step %d yet; a launch that finds %s resumes there"
+        words += ", if every pod has left a stash" * (len(live.pods) > 1)
+        _log.warning(words, step, holdings.stash.path)
+    return kept

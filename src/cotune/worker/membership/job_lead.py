@@ -524,6 +524,9 @@ class JobLead:
         if report.needs_room:
             refused = report.generation, report.step
             return self._perform(self._lead.ask_for_room(self._clock(), refused))
+        if report.is_retried:
+            self._lead.refused(self._clock(), self._placement.checkpoint_every)
+            return
         self._uploads.add(report)
         self._review_uploads()
 

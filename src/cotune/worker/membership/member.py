@@ -44,7 +44,7 @@ from cotune.worker.core.round_messages import (
     ToLead,
     Wanted,
 )
-from cotune.worker.membership.departure import Departure
+from cotune.worker.membership.departure import Departure, stash_the_end
 from cotune.worker.membership.discovery import as_seen_from_here, probe_doors
 from cotune.worker.membership.liveness import Liveness
 from cotune.worker.membership.notice import Notice
@@ -165,7 +165,10 @@ class Member:
         """Settles the tasks' outcome when the job ends."""
         await self._holdings.stash.load()
         self._context.tasks.start(self._look_for_stash())
+        stashing = stash_the_end(self._context, self._idle_state, lambda: self._setback.steps)
+        stasher = self._context.tasks.start(stashing)
         ending = await self._follow_leads()
+        stasher.cancel()
         if self._notice.is_left_behind:
             _log.warning(_LEFT_BEHIND, self._placement.rank)
             return self._context.tasks.settle()
@@ -567,6 +570,12 @@ class Member:
         if self._present and self._present.unlanded:
             self._walk_out()
         return holdings.live
+
+    def _idle_state(self) -> Held | None:
+        """As `_steady`, but it leaves no generation, and yields to a departure."""
+        training = self._generation and self._generation.training
+        is_busy = self._departure or (training and not training.done())
+        return None if is_busy or not self._placement.keeps_checkpoints else self._steady()
 
     def _walk_out(self) -> None:
         if self._call and self._channel:

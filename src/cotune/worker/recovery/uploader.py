@@ -210,6 +210,8 @@ class Uploader:
                 if is_for_gateways or self._clock() >= self._retries_until:
                     raise
                 _log.warning("the last step is not saved yet: %s", error)
+                if isinstance(error, StoreRefused):
+                    self._send(Uploaded(*snapshot, 0, None, is_refused=True, is_retried=True))
             await asyncio.sleep(next(waits))
 
     async def _upload(
