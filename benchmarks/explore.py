@@ -46,6 +46,7 @@ def run_schedule(options, seed):
         kinds = {"has_rank_state": options.rank_state, "shares_memory": options.machines}
         kinds |= {"marks_steps": not options.no_snapshots, "mirrors": options.mirrors}
         kinds |= {"twins": options.twins}
+        kinds |= {"rests": options.rests, "has_outages": options.outages}
         return explore(seed, **kinds, grows=options.grows, is_patient=options.patient)
     except Exception:
         return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
@@ -72,6 +73,8 @@ def main():
     parser.add_argument("--no-snapshots", action="store_true", help="busy scripts have none")
     parser.add_argument("--mirrors", action="store_true", help="most steps are mirrored")
     parser.add_argument("--twins", action="store_true", help="most steps are twinned")
+    parser.add_argument("--rests", action="store_true", help="in most steps, some pods rest")
+    parser.add_argument("--outages", action="store_true", help="the whole spine goes down")
     parser.add_argument("--exhaustive", action="store_true")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--json", action="store_true")

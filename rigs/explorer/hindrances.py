@@ -21,6 +21,9 @@ class Looks:
     def seconds_since(self, start: float, *others: "Looks") -> float:
         return LOOK_EVERY_S * len(self._since(start, others))
 
+    def any_between(self, start: float, end: float) -> bool:
+        return any(start <= at <= end for at in self._times)
+
     def longest_calm_s(self, start: float, end: float, *others: "Looks") -> float:
         return max(b - a for a, b in pairwise([start, *sorted(self._since(start, others)), end]))
 

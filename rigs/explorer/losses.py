@@ -3,6 +3,7 @@
 from itertools import pairwise
 from math import inf
 
+from cotune.core.configuration import Position
 from cotune.history.events import (
     GenerationEntered,
     RecipeDeclared,
@@ -13,11 +14,15 @@ from cotune.history.events import (
 from rigs.explorer.world import HARMLESS, World
 
 ONLY_STASHED = ", but only stashed"
+# In which a pod that trains alone hears from a leader within its reach.
+_HEARING_S = 5.0
 
 
 def judge_losses(world: World) -> list[str]:
     judges = _steps_done_again, _passed_over, _two_sides, _stale_steps, _unsaved, _ways_out
-    return [breach for judge in (*judges, _evictions, _undos) for breach in judge(world)]
+    return [
+        breach for judge in (*judges, _evictions, _undos, _saved_alone) for breach in judge(world)
+    ]
 
 
 def late_landings(world: World) -> list[RoundApplied]:
@@ -34,6 +39,7 @@ def _stale_steps(world: World) -> list[str]:
         f"stale step: rank {worker.rank} woke and applied step {step}"
         for worker in world.workers
         for woke_at, (generation, step) in worker.model.on_waking.items()
+        if not _may_be_alone(world, (generation, step), woke_at)
         if any(
             e.at < woke_at and e.generation > generation and e.after_step < step
             for e in world.of(GenerationEntered)
@@ -84,10 +90,25 @@ def _two_sides(world: World) -> list[str]:
     for event in world.of(StepMeasured):
         generation = event.measurement.generation
         later = range(generation + 1, newest + 1)
-        late += [generation] * (bool(later) and whole.isdisjoint(later))
+        is_late = bool(later) and whole.isdisjoint(later)
+        if is_late and not _may_be_alone(world, (generation, event.measurement.step), event.at):
+            late.append(generation)
         newest = max(newest, generation)
     both = {first for first, second in pairwise(sorted(late)) if first == second}
     return [f"two sides: generation {each} trained on beside a later one" for each in both]
+
+
+def _may_be_alone(world: World, step: Position, at: float) -> bool:
+    """P3: the lead's pod may train on alone, until it hears that another side has won."""
+    taken = (it for it in world.of(RoundApplied) if (it.stamp.generation, it.stamp.step) == step)
+    is_unled = any(world.unled[it.rank].any_between(at - _HEARING_S, at) for it in taken)
+    return is_unled and step in world.taken_alone()
+
+
+def _saved_alone(world: World) -> list[str]:
+    """P3: such a step is saved only by a generation that has carried it."""
+    saved = {entry.checkpoint.position for entry in world.cluster.entries if entry.checkpoint}
+    return [f"two sides: step {it} was taken and saved alone" for it in saved & world.taken_alone()]
 
 
 def _rested(world: World) -> set[int]:

@@ -262,6 +262,17 @@ class PatientFaults(MachineFaults):
 PATIENT_FAULTS = tuple(name for name in vars(PatientFaults) if not name.startswith("_"))
 
 
+class SpineFaults(PatientFaults):
+    def spine_down(self) -> None:
+        """The controller may be in a pod. Links come back together, or each in its own time."""
+        world, draw = self._world, self._random
+        seat, seconds = draw.choice([None, None, *sorted({*world.pods})]), draw.uniform(6, 35)
+        spread_s = draw.choice([0, 0, 8])
+        for pod in {*world.pods}:
+            world.network.cut(blocks := world.link_of(pod, seat))
+            world.at(seconds + draw.random() * spread_s, world.network.heal, blocks)
+
+
 class Outcome(NamedTuple):
     seed: int
     # Each begins with the promise that was broken, or with "liveness" or "result".
@@ -283,13 +294,14 @@ def explore(
     mirrors: bool = False,
     rests: bool = False,
     twins: bool = False,
+    has_outages: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
     pods = draw.randint(1, min(workers, 4))
     steps, step_s = draw.randint(15, 40), draw.choice([0.03, 0.2, 0.6])
     by_rank = [draw.randrange(pods) for _ in range(workers)]
-    if rests and len(set(by_rank)) == 1:
+    if (rests or has_outages) and len(set(by_rank)) == 1:
         by_rank[-1] += 1
     world = World(seed, by_rank, steps, step_s=step_s)
     world.checkpoint_every = step_s * draw.choice([1, 5, 20])
@@ -307,7 +319,7 @@ def explore(
     repeats = random.Random(f"the scripts of schedule {seed}").random() < 0.5
     world.repeats_evaluations = repeats if repeats_evaluations is None else repeats_evaluations
     world.marks_steps, world.rests = marks_steps, rests
-    injector = PatientFaults(world)
+    injector = SpineFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
     if shares_memory:
@@ -329,6 +341,8 @@ def explore(
     for _ in range(draw.randint(1, 14)):
         world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
 
+    if has_outages:
+        world.at(draw.random() * span / 2, injector.fire, "spine_down")
     if grows and workers > 2:
         world.elastic, world.extras = True, draw.randint(1, workers - 2)
         arrivals = sorted(draw.random() * 2 * span for _ in range(world.extras))
@@ -487,6 +501,7 @@ def _seen(world: World) -> Counter[str]:
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: mirroring ended"] = sum(it.why == UNLIKE for it in world.of(Regrouped))
     seen["generations: twinning ended"] = sum("twin" in it.why for it in world.of(Regrouped))
+    seen["steps taken alone"] = len(world.taken_alone())
     seen["rested steps"] = sum(each.setting.kind.rests for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(

@@ -11,7 +11,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
 from functools import partial
-from itertools import takewhile
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, TypeVar
@@ -30,7 +30,9 @@ from cotune.history.events import (
     AnyEvent,
     EntrySaved,
     GenerationAsked,
+    GenerationEntered,
     RecipeDeclared,
+    RoundApplied,
     RunStarted,
     SpineCounted,
     StepMeasured,
@@ -58,8 +60,6 @@ CAPACITY = 1e8
 UNKNOWN_POD = 99
 POD_AWAITED_S, HOLDER_AWAITED_S, OWN_HOLDER_AWAITED_S = 60.0, 8.0, 120.0
 UNEXPLAINED_S, HANG_FOUND_S = 40.0, 20.0
-# The mirrored steps that a lead's pod may have taken alone.
-MOST_AHEAD = 16
 HARMLESS = {"slow_down", "slow_store", "evaluate"}
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -285,6 +285,8 @@ class World:
         self._pod_hangs = defaultdict[int, Absences](Absences)
         # When a streaming pod, or a rank with `state`, was out of touch.
         self.parts_away = Looks()
+        # By rank, when no leader could have told it anything.
+        self.unled = defaultdict[int, Looks](Looks)
         # When scripts with no snapshot kept some part of the last step from any save.
         self.withheld = Looks()
         # By step, the shares for which some pod has updated.
@@ -308,6 +310,16 @@ class World:
             return self.workers[node].rank if isinstance(node, int) else None
 
         return lambda source, target: rank(source) in sources and rank(target) in targets
+
+    def link_of(self, pod: int, controllers_pod: int | None = None) -> Blocks:
+        """All that crosses its link to the spine."""
+
+        def is_inside(node: Hashable) -> bool:
+            if isinstance(node, int):
+                return self.pods[self.workers[node].rank] == pod
+            return node == CONTROLLER and pod == controllers_pod
+
+        return lambda source, target: is_inside(source) != is_inside(target)
 
     def on_access(self, worker: Worker) -> None:
         if self.ambushes and self.ranks[worker.rank] is worker and self.random.random() < 0.3:
@@ -442,23 +454,28 @@ class World:
             return
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
-            # W11: one step may be done again, and those that a mirroring pod took while unheard.
-            is_unheard = held and worker.silences.have_lasted(0)
-            redone = REDONE_STEPS + (self._led_alone(worker) if is_unheard else 0)
-            is_ahead = held and held[1] >= begun.effective_step + redone
+            # P3: steps taken alone do not count while no leader hears of them.
+            if held and worker.silences.have_lasted(0):
+                lone = self.taken_alone()
+                held = next(it for n in count() if (it := (held[0], held[1] - n)) not in lone)
+            # W11: one step may be done again.
+            is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
             if not (held and is_ahead and worker.model.has_stepped) or self.may_not_save(held):
                 continue
             wait_s = self._holder_awaited_s(held, begun.effective_step, worker.silences.began_at)
             if not worker.silences.have_lasted(wait_s):
                 self.passed_over.append((begun.generation, worker))
 
-    def _led_alone(self, worker: Worker) -> int:
-        """Of its last steps, those that were mirrored and are over one ahead of all other pods."""
-        pod, (generation, step) = self.pods[worker.rank], worker.model.applied
-        others = (it.model.applied for it in self.workers if self.pods[it.rank] != pod)
-        _, theirs = max((it for it in others if it and it[0] == generation), default=(0, step))
-        lone = worker.model.commits[::-1][: min(max(step - theirs - 1, 0), MOST_AHEAD)]
-        return len(list(takewhile(lambda commit: worker.rank in commit.ranks, lone)))
+    def taken_alone(self) -> set[Position]:
+        """P3: with `mirror=True`, the steps of the lead's pod that the generation's others lack."""
+        pods, takers = defaultdict(set), defaultdict(set)
+        for each in self.of(GenerationEntered) if self.mirrors else ():
+            pods[each.generation].add(self.pods[each.rank])
+        for each in self.of(RoundApplied):
+            takers[each.stamp.generation, each.stamp.step].add(self.pods[each.rank])
+        # Only a lead measures a step.
+        led = {(it.measurement.generation, it.measurement.step) for it in self.of(StepMeasured)}
+        return {it for it in led if len(takers[it]) == 1 < len(pods[it[0]])}
 
     def _holder_awaited_s(self, held: Position, first: int, silent_at: float) -> float:
         """W24: 120 s of silence within one launch, and in a new one as long as the steps took.
@@ -502,6 +519,7 @@ class World:
             leads = (lead for lead in cluster.holding_leads if self._reaches(node, [lead]))
             is_heard = worker.process.running and self._reaches(CONTROLLER, [node, *leads])
             worker.silences.note(now, not is_heard, lacks_ledger)
+            self.unled[worker.rank].note(now, not (is_heard and cluster.leader) or cluster.loss > 0)
         _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
         holders = [it for it in live if it.may_hold_part_of(last)]
         pods_away = self._out_of_touch(holders, self.pods)
@@ -566,7 +584,7 @@ class World:
         uplinks = SimpleNamespace(of_job=partial(Uplink, self.cluster))
         step = Machine.on
 
-        def count(machine: Machine[Any, Any], event: str) -> None:
+        def note(machine: Machine[Any, Any], event: str) -> None:
             self.transitions[f"{type(machine).__name__}: {machine.state}: {event}"] += 1
             step(machine, event)
 
@@ -581,7 +599,7 @@ class World:
             "membership.proxy.Uplink": uplinks,
             "recovery.uploader.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
-            "core.life.Machine.on": count,
+            "core.life.Machine.on": note,
             "membership.job_lead.time": SimpleNamespace(process_time=float),
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.

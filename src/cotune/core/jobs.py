@@ -167,6 +167,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return any(setting.kind.repeats_compute for setting in self.offered)
 
     @property
+    def may_go_alone(self) -> bool:
+        """Its owner's `mirror=True` lets the lead's pod take steps that no other has."""
+        return any(setting.kind.can_go_alone for setting in self.offered)
+
+    @property
     def must_mind_drift(self) -> bool:
         can_stream = self.may_stream and self.iid_data and self.terms.allowance > 0
         return self.finite and can_stream and self.mode == "full" and Doubt.DRIFT in self.heeded

@@ -26,6 +26,11 @@ class StepKind(NamedTuple):
     predicts: bool = False
 
     @property
+    def can_go_alone(self) -> bool:
+        """One pod has all that the step needs."""
+        return self.repeats_compute and not self.predicts
+
+    @property
     def keeps_off_spine(self) -> bool:
         """Its steps are exact, and take more compute in place of bytes."""
         return self.repeats_compute or self.rests

@@ -48,10 +48,14 @@ class Context(NamedTuple):
         return self.trainer.elastic and not self.has_rank_state
 
     @property
+    def may_lose_pods(self) -> bool:
+        """If the one that computes is lost too, only a checkpoint has its steps."""
+        place = self.placement
+        return self.may_lack_ranks and place.quorum < 1 and place.keeps_checkpoints
+
+    @property
     def may_rest(self) -> bool:
-        """If the pod that computes is lost, only a checkpoint has its steps."""
-        can_lose = self.placement.quorum < 1 and self.placement.keeps_checkpoints
-        return self.may_lack_ranks and can_lose and not self.spec.even_shares
+        return self.may_lose_pods and not self.spec.even_shares
 
     @property
     def least(self) -> int:

@@ -166,7 +166,7 @@ class Rounds:
     def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         rank = self._placement.rank
         self._share, self._leads = plan.share(rank), rank == plan.lead
-        self._is_head = rank == plan.pod(rank).head
+        self._is_head, self._lead_commits = rank == plan.pod(rank).head, start.may_go_alone
         parent, children = plan.vote_parent(rank), plan.vote_children(rank)
         self.plan, self._decide, self._far = plan, decide, plan.counterparts(rank)
         self._pair = RoundPair(
@@ -234,7 +234,7 @@ class Rounds:
         self.mirrors = bool(keeper and not self.trip)
         self._defers_last = spec.is_plain and self.plan.gradient_bytes <= _MOST_DEFERRED_BYTES
         self.parcels.in_use |= self.mirrors
-        if in_one_trip and self.exchange.can_keep(spec):
+        if in_one_trip and not self._lead_commits and self.exchange.can_keep(spec):
             self.open_trip()
         self._begin_attempt(spec)
 

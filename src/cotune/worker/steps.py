@@ -175,6 +175,9 @@ class Generation:
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
+        self._is_alone = start.is_alone
+        if self._is_alone:  # Its lead has said that the generation is over.
+            self._rounds.give_up_grant()
         self._pod.join(start, lead.decide if lead else None)
         self._spec = under(self._context.spec, start.overrides)
         self._streaming.join(plan, self._spec)
@@ -326,7 +329,7 @@ class Generation:
             # Any worker may turn out to be the only one that has settled.
             if settles or (self._pod.heads and (verdict.snapshot or verdict.orders.copy)):
                 await self._opening.record_pod_weights((generation, step))
-        if verdict.snapshot and self._placement.keeps_checkpoints:
+        if verdict.snapshot and self._placement.keeps_checkpoints and not self._is_alone:
             if self.finished and not verdict.orders.last:
                 shards.uploader.insist()
                 if isinstance(self._trainer, TakesSnapshots):
@@ -417,8 +420,11 @@ class Generation:
         self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Assignment:
-        work = self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes
         mirrors, rank = orders.mirrors and self._plan.can_mirror, self._placement.rank
+        ranks = self._plan.ranks
+        if orders.mirrors and self._is_alone:  # It makes the very passes of an unbroken run.
+            ranks, mirrors = tuple(dict.fromkeys((*ranks, *range(self._placement.workers)))), True
+        work = ranks, orders.quotas, self._plan.pod_of, orders.sizes
         assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors)
         if mirrors and self._rounds.configuration.setting.kind.predicts:
             others = tuple(it for it in assignment.places(rank) if it != rank)
@@ -509,7 +515,7 @@ class Generation:
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (is_anew or verdict.orders.last or self.finished):
             await self._adopt_start(sharing, verdict, giver_first)
-        if not shards.is_unfinished:
+        if not (shards.is_unfinished or start.is_alone):
             trainer = self._trainer
             loaded = trainer.take_loaded_digest() if isinstance(trainer, TakesSnapshots) else 0
             entered = *position, loaded or self._digest, carried.position[0] if carried else 0

@@ -99,7 +99,7 @@ def report_fault(job: str, report: Report) -> str | None:
         counts += (saved.generation, saved.version, saved.effective_step)
         manifests += [entry.checkpoint] if entry.checkpoint else []
     counts += (manifest.step for manifest in manifests)
-    clocks = [abs(report.clock), abs(report.epoch), report.waited_s]
+    clocks = [abs(report.clock), abs(report.epoch), report.waited_s, report.cut_off_s]
     if standstill := report.standstill:
         texts += standstill.cause, standstill.why
         clocks.append(standstill.seconds)

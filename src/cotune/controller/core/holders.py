@@ -17,7 +17,7 @@ _FINDING_STASH_S = 3.0
 class Holders:
     """None of this is saved: leads repeat it. A word stands for `lasts_s` unless they do."""
 
-    __slots__ = ("_asked_at", "_claims", "_deserted", "_lasts_s", "_sighted_at")
+    __slots__ = ("_asked_at", "_claims", "_cut_off", "_deserted", "_lasts_s", "_sighted_at")
 
     def __init__(self, lasts_s: float) -> None:
         self._lasts_s = lasts_s
@@ -26,6 +26,8 @@ class Holders:
         self._asked_at, self._sighted_at = inf, -inf
         # A request's token, and the generation at whose doors its lead found no later step.
         self._deserted = 0, 0
+        # A request's token, and its `Report.cut_off_s`.
+        self._cut_off = 0, 0.0
 
     def hear(self, now: float, report: Report, generation: int) -> None:
         if report.holds and report.holds[0] <= generation:
@@ -35,6 +37,8 @@ class Holders:
                 self._claims[of] = step, now + self._lasts_s
         if report.request:
             self._asked_at = min(self._asked_at, now)
+            if report.cut_off_s:
+                self._cut_off = report.request.token, report.cut_off_s
             if report.deserted:
                 self._deserted = report.request.token, report.deserted
             if report.sighted == generation:
@@ -57,6 +61,11 @@ class Holders:
 
     def are_gone(self, request: GenerationRequest, generation: int) -> bool:
         return self._deserted == (request.token, generation)
+
+    def may_have_gone_alone(self, now: float, request: GenerationRequest) -> bool:
+        """After an outage, the lead's pod is awaited for as long as it may have trained."""
+        token, cut_off_s = self._cut_off
+        return token == request.token and self.waited_s(now) < min(cut_off_s, LONGEST_WAIT_S)
 
     def have_just_gone(self, now: float) -> bool:
         return now < self._sighted_at + _FINDING_STASH_S

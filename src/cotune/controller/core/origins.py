@@ -100,6 +100,11 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     if claim := max(claimed, default=None):
         return claim
     doors, spec = job.latest.doors, job.latest.spec
+    has_followed = request.live and request.live[0] == job.generation and not request.only_saves
+    may_be_outrun = has_followed and spec and spec.may_go_alone and not goes_back
+    may_be_outrun = may_be_outrun and not job.holders.are_gone(request, job.generation)
+    if may_be_outrun and job.holders.may_have_gone_alone(now, request):
+        return front
     # A generation that had none of this group may have taken steps that no leader has heard of.
     last = job.checkpoint
     only_saved = last and last.since and last.generation == job.generation

@@ -127,6 +127,8 @@ class Lead:
         self._in_the_way_since = self._refused_since = inf
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from = False, 0
+        # Its pod has trained on by itself since the last generation; and when another group asked.
+        self._is_alone, self._rivalled_at = False, -inf
         self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
 
     @property
@@ -307,6 +309,27 @@ class Lead:
         self._leave_generation()
         return self._report(now)
 
+    def is_awaited(self, now: float) -> bool:
+        """Whether another group has lately asked for a generation."""
+        return now - self._rivalled_at < LATER_STEPS_AWAITED_S
+
+    @property
+    def last_step(self) -> Position | None:
+        """That it has decided, unless the job has ended or another lead has gone on."""
+        if not (self._entry and self._in_force) or self._in_force.why_empty:
+            return None
+        is_over = self._stopped or bool(self._ending or self._entry.ending)
+        is_over |= self.knows_later(self._generation)
+        return None if is_over else (self._generation, self._announced - 1)
+
+    def go_alone(self, now: float, last: Begin) -> list[Work]:
+        """From the `last_step`. It withdraws any request, and takes no snapshot."""
+        assert self._in_force
+        self._is_alone, carried = True, self.last_step
+        configuration = replace(self._in_force, effective_step=self._announced)
+        begin = Begin(configuration, self.saved, carried, life=last.life, overrides=last.overrides)
+        return [*self.end_generation(now), begin]
+
     def goodbye(self, now: float) -> list[Work]:
         """It is about to hang up. Without this, half of its grant would stay booked."""
         if self._phase != "running":
@@ -373,19 +396,21 @@ class Lead:
     def committed(self, now: float, measurement: Measurement, voted: float = inf) -> list[Work]:
         """A version counts as run only once all pods have `voted` for its first step."""
         assert self._in_force
-        self._backlog.add(now, measurement)
         self._standstill = None
         self._holds = measurement.generation, measurement.step
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
         snapshots.unproven = measurement.signals.unproven
-        urgent = measurement.version > self._committed_version
+        urgent = measurement.version > self._committed_version and not self._is_alone
         urgent &= voted >= self._in_force.effective_step
         if urgent:
             self._committed_version = measurement.version
         snapshots.in_doubt = is_in_doubt(
             measurement.signals, measurement.skipped, snapshots.in_doubt
         )
+        # Steps taken alone say nothing of a setting's speed, and may not count.
+        if snapshots.in_doubt or not self._is_alone:
+            self._backlog.add(now, measurement)
         if measurement.skipped or snapshots.in_doubt:
             urgent |= snapshots.unhealthy_step < measurement.step - 1
             snapshots.unhealthy_step = measurement.step
@@ -508,6 +533,7 @@ class Lead:
     def _hear_eviction(self, now: float, update: Update) -> list[Work]:
         if not update.evicted or update.asker in self._tokens or self._phase == "finished":
             return []
+        self._rivalled_at = now
         if self._generation and 0 < self._age_s(now) < update.asker_waited_s:
             # That launch is the earlier one. It ends once this one has shown that it can train.
             self._supersedes = update.asker if self._committed_version else None
@@ -651,7 +677,7 @@ class Lead:
         )
         # A job that has diverged should not hurry to save.
         faults = 0 if self._request and self._request.cause == "diverged" else self._restores
-        self._request, self._hurried = None, False
+        self._request, self._hurried, self._is_alone = None, False, False
         self._pods = frozenset(self._spec.pod_sizes)
         self._phase = "running"
         self._generation = configuration.generation

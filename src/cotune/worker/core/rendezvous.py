@@ -192,7 +192,7 @@ class Rendezvous:
         takes_no_step = self.saving or begin.configuration.why_empty
         return begin.configuration.setting.kind.pods_differ or bool(takes_no_step or waits)
 
-    def starts(self, call: int, begin: Begin) -> dict[int, Start]:
+    def starts(self, call: int, begin: Begin, may_go_alone: bool = False) -> dict[int, Start]:
         answers, plan = self.answers, self.plan
         stored = begin.checkpoint.shards if begin.checkpoint else ()
         holders: list[set[int]] = [set()] * len(stored)
@@ -252,6 +252,7 @@ class Rendezvous:
                 beginning=self.beginning,
                 has_rank_state=self._inventory.has_rank_state,
                 overrides=begin.overrides,
+                may_go_alone=may_go_alone,
             )
 
         return {rank: start(rank) for rank in self.participants}

@@ -694,6 +694,13 @@ class Start(Message, frozen=True):
     # As its lead knows it. A script may pass `state` on some ranks only.
     has_rank_state: bool = False
     overrides: Overrides = NO_OVERRIDES
+    # If so, only the lead commits a step, or its pod might take one again that another has applied.
+    may_go_alone: bool = False
+
+    @property
+    def is_alone(self) -> bool:
+        """The lead's pod goes on with a generation, for want of the next."""
+        return bool(self.carried and self.carried.position[0] == self.configuration.generation)
 
     @property
     def progress(self) -> Position:

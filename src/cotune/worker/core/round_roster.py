@@ -158,6 +158,10 @@ class Roster:
         return bool(self._starts) and not self.launch.ending
 
     @property
+    def is_alone(self) -> bool:
+        return self.running and next(iter(self._starts.values())).is_alone
+
+    @property
     def answers(self) -> Mapping[int, Present]:
         return self._present
 
@@ -229,6 +233,8 @@ class Roster:
     def missing(self, now: float) -> list[int]:
         """The ranks that are away, and without which the job cannot go on."""
         needed = self._starts or (() if self.gathered(now) else self._regulars)
+        if self.is_alone and not self.is_quorum(self.connected):  # It could save nothing.
+            needed = self._regulars
         return [rank for rank in needed if rank in self._lost_at]
 
     def gathered(self, now: float) -> dict[int, Present] | None:
@@ -504,7 +510,8 @@ class Roster:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
         self._has_started = True
-        self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
+        self._starts, self.recovery = starts, Recovery()
+        self._senders = self._senders if self.is_alone else set(starts)
         self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
         self.isolations += self._was_isolated
         self.strays, self.stashless, self._silenced, self.predecessors = set(), set(), set(), {}

@@ -45,6 +45,7 @@ class Steering:
         carried: Held | None,
         new: set[int],
         others_rest: bool = False,
+        is_alone: bool = False,
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
         self._active_pods, self._redone, self.pods_differ = (
@@ -58,7 +59,9 @@ class Steering:
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
         self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
-        self._quotas.keeps_batch = self.spec.keeps_batch or others_rest
+        self._quotas.keeps_batch = self.spec.keeps_batch or others_rest or is_alone
+        # On uneven pods the lanes would leave some of its workers idle.
+        self._mirrors_alone = is_alone and {*Counter(pods).values()} == {len(participants)}
         self._quotas.regroup(participants, pods, new)
 
     def unites(self, following: Setting) -> bool:
@@ -87,6 +90,8 @@ class Steering:
             quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
             accumulation = math.ceil(self._redone / self._workers)
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
+        elif setting.kind.can_go_alone and may_mirror and self._mirrors_alone:
+            orders = replace(orders, mirrors=True)
         elif setting.kind.repeats_compute and may_mirror and self._can_repeat(setting.kind):
             quotas = self._quotas.of_redone(setting.accumulation * self._workers)
             orders = replace(orders, quotas=quotas, timed=self._times(now), mirrors=True)

@@ -28,7 +28,7 @@ class Mirroring(NamedTuple):
         await broadcast_buffers(context, rounds)
         context.trainer.sums_in_bf16, plan = False, rounds.plan
         rounds.sums.begin(rounds.stamp, keeps=rounds.mirror.leads)
-        rounds.begin(FP32, keeper=rounds.sums)
+        rounds.begin(FP32, keeper=rounds.sums if len(plan.pods) > 1 else None)
         given = assignment, orders, rounds.ready, rounds.exchange.take_transfer
         own = await contribute(context, rounds, *given)
         step = await decide(rounds, own, digest, self._apply)

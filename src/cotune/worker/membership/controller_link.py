@@ -63,7 +63,7 @@ class ControllerLink:
         self._ticket, self._lead, self._perform = context.placement.ticket, lead, perform
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
-        self._cut_off_at = -math.inf
+        self._began_at, self._cut_off_at = self._clock(), -math.inf
         self._queue, self._traffic = ReportQueue(), CONTROL_TRAFFIC.get(None)
         self._timer: asyncio.TimerHandle | None = None
         # To a new launch that passes this lead's reports on; and the task that does so for another.
@@ -77,6 +77,10 @@ class ControllerLink:
     @property
     def lacks_leader(self) -> bool:
         return bool(self._ticket.controllers) and not (self._uplink.connected or self._proxy)
+
+    @property
+    def is_cut_off(self) -> bool:
+        return self._uplink.is_cut_off and not self._proxy
 
     def send(self, report: Report) -> None:
         """No save, restart or end waits behind a backlog."""
@@ -98,6 +102,8 @@ class ControllerLink:
 
     def _write(self, report: Report) -> None:
         report = replace(report, epoch=_EPOCH)
+        if report.request and not report.generation:
+            report = replace(report, cut_off_s=max(0.0, self._cut_off_at - self._began_at))
         if self._uplink.older:
             report = replace(report, spec=report.spec and report.spec.for_0_5_1())
             if request := report.request:

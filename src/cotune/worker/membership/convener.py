@@ -123,6 +123,15 @@ class Convener:
         _log.warning("waiting for %s, as going on without them means going back", whom)
         return True
 
+    def regroup_alone(self, answers: dict[int, Present]) -> bool:
+        """Whether these, who all hold the last step, are now the group."""
+        if (held := self._take_stock(answers)) and held.live:
+            place, job = self._placement, (self.pods, self._steering.spec, self.launch_id)
+            self.rendezvous = Rendezvous(
+                place.rank, answers, held, *job, False, True, True, place.extras
+            )
+        return bool(held and held.live)
+
     def request(self) -> None:
         """Call whenever the answers may have changed, while no generation runs."""
         now, place = self._clock(), self._placement

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cotune.core import harm
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
-from cotune.core.jobs import StartCause
+from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, Report
 from cotune.core.terms import under
@@ -53,6 +53,7 @@ from cotune.worker.membership.convener import Convener
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.dissent import Dissent
 from cotune.worker.membership.gathering import Gathering
+from cotune.worker.membership.outage import Outage
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
 from cotune.worker.membership.watchdog import Watchdog
@@ -122,6 +123,7 @@ class JobLead:
         self._dissent = Dissent(*parts[:4], self._end_generation)
         watched = self._lead, self._roster, self._controller, self._watchdog, self._shutdown
         self._timekeeper = Timekeeper(context, *watched, self._perform)
+        self._context, self._outage = context, Outage(place.pod, *parts[:2], self._controller)
         self._enter(generation=0, restored_step=0)
         self._timers = [*map(self._tasks.start, (self._timekeeper.run(), self._watch()))]
 
@@ -229,6 +231,9 @@ class JobLead:
             # Every worker has applied the last step.
             self._end_generation(*course.reason)
             return None
+        elif course.is_trained and self._roster.is_alone:
+            self._end_generation("rejoined", "its pod has trained to the end alone")
+            return None
         elif course.is_trained:
             course.on("confirm")
             self._review_uploads()
@@ -243,6 +248,7 @@ class JobLead:
             if stays and self._steering.pods_differ:
                 self._lead.stream_on(step + 1)
             saves = self._placement.keeps_checkpoints and not (opening or course.reason)
+            saves &= not self._roster.is_alone
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
@@ -357,7 +363,7 @@ class JobLead:
             self._on_divergence(why)
         elif is_saved and is_in_doubt:
             self._shutdown.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
-        elif is_saved and not self._course.is_stopping:
+        elif is_saved and not (self._course.is_stopping or self._roster.is_alone):
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
 
@@ -390,6 +396,13 @@ class JobLead:
         self._shutdown.offer_newest()
         self._perform(self._lead.ask_for_links(self._clock(), roster.connected_pods))
         roster.unbooked_pods = self._lead.unbooked_pods
+        if self._outage.lasts(self._clock()) and not course.is_trained:
+            if self._go_alone():
+                return
+        elif roster.is_alone and not self._lead.last_step:
+            self._end_generation("lost-worker", "the job has gone on without its pod")
+        elif roster.is_alone:
+            course.regroup("rejoined", "its pod has trained alone")
         if roster.running and self._controller.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
@@ -426,6 +439,19 @@ class JobLead:
             if has_settled or self.lacks_ranks:
                 self._end_generation(*course.reason)
 
+    def _go_alone(self) -> bool:
+        """Whether its pod now trains by itself. Streaming pods each hold a part of the state."""
+        roster, now, live = self._roster, self._clock(), self._context.holdings.live
+        if not roster.running:
+            if live and live.finished:  # The others are to get the last weights too.
+                return True
+            group = self._outage.group()
+            if group and self._convener.regroup_alone(group):
+                self._perform(self._lead.go_alone(now, self._begun))
+        elif (lost := roster.lost(now) & {*roster.participants}) and not self._steering.pods_differ:
+            self._end_generation("lost-worker", f"ranks {sorted(lost)} were lost")
+        return roster.is_alone
+
     def _admit_joiners(self) -> bool:
         if joiners := sorted(self._roster.joiners):
             self._course.regroup("rejoined", f"ranks {joiners} have joined")
@@ -448,7 +474,8 @@ class JobLead:
 
     def _begin(self, begin: ledger_side.Begin) -> None:
         rendezvous, roster = self._convener.rendezvous, self._roster
-        if not (rendezvous and self._convener.is_gathered()):  # So this generation stays unused.
+        self._begun, is_alone = begin, begin.configuration.generation == self._generation
+        if not (rendezvous and (is_alone or self._convener.is_gathered())):  # So it stays unused.
             self._convener.rendezvous = None
             return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
@@ -488,6 +515,7 @@ class JobLead:
             carried,
             new,
             bool(awake),
+            is_alone,
         )
         purpose: CourseEvent = "save" if rendezvous.saving else "train"
         if rendezvous.saving:
@@ -503,6 +531,22 @@ class JobLead:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
         spec = under(rendezvous.spec, begin.overrides)
+        if is_alone:
+            words = "pod %d trains on alone after step %d; any new generation without it wins"
+            _log.warning(words, self._placement.pod, step)
+        else:
+            self._tell_of(begin, rendezvous, spec)
+        self._watchdog.enter(rendezvous)
+        roster.probation.pardon(self._clock(), rendezvous.answers)
+        roster.ration(self._controller.share())
+        may_go_alone = spec.may_go_alone and self._context.may_lose_pods
+        starts = rendezvous.starts(roster.call, begin, may_go_alone)
+        self._outage.enter(starts[self._placement.rank])
+        self._gathering.post(roster.start(starts, purpose))
+        self._review_uploads()
+
+    def _tell_of(self, begin: ledger_side.Begin, rendezvous: Rendezvous, spec: JobSpec) -> None:
+        roster, generation, step = self._roster, self._generation, self._restored_step
         recipe = spec.default, spec.harmless, spec.finite
         self._recorder.record(RecipeDeclared, generation, *recipe, rendezvous.launch)
         if generation > 1:
@@ -514,11 +558,6 @@ class JobLead:
         _log.log(level, words, generation, step, len(rendezvous.participants), roster.why)
         if begin.given_up:
             _log.warning("%s", begin.given_up.told(step + 1))
-        self._watchdog.enter(rendezvous)
-        roster.probation.pardon(self._clock(), rendezvous.answers)
-        roster.ration(self._controller.share())
-        self._gathering.post(roster.start(rendezvous.starts(roster.call, begin), purpose))
-        self._review_uploads()
 
     def _on_uploaded(self, report: Uploaded) -> None:
         if report.needs_room:

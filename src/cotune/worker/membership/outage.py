@@ -1,0 +1,58 @@
+"""When the lead's pod trains on alone, because no generation can be had.
+
+The pod regroups under its generation's number and saved versions, and sends nothing over the spine.
+To the controller, its lead waits between generations and holds ever later steps. Those count once a
+generation carries them, so another group that is given one first wins. See journal/alone.md.
+"""
+
+from math import inf
+
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.round_messages import Present, Start
+from cotune.worker.core.round_roster import MINORITY_WAITS_S, Roster
+from cotune.worker.membership.controller_link import ControllerLink
+
+# Once a leader is back, the other pods get this long to be in the next generation too.
+_RETURN_S = 10.0
+
+
+class Outage:
+    def __init__(self, pod: int, lead: Lead, roster: Roster, controller: ControllerLink) -> None:
+        self._pod, self._lead, self._roster, self._controller = pod, lead, roster, controller
+        # Of the last generation, if it may go on alone: the ranks of this pod, and the other pods.
+        self._ranks, self._others = set[int](), set[int]()
+        self._stuck_since, self._until = inf, -inf
+
+    def enter(self, start: Start) -> None:
+        if not start.is_alone:
+            ranks = start.participants if start.may_go_alone else ()
+            self._ranks = {rank for rank in ranks if start.pods[rank] == self._pod}
+            self._others = {start.pods[rank] for rank in ranks} - {self._pod}
+            self._until = -inf
+
+    def lasts(self, now: float) -> bool:
+        """Whether the job has no better way to train."""
+        roster, controller, lead = self._roster, self._controller, self._lead
+        lacks_leader = controller.lacks_leader or controller.is_cut_off
+        lacks_pod = not self._others.issubset(roster.connected_pods)
+        lacks_quorum = not (roster.is_quorum(roster.connected) or lead.is_awaited(now))
+        is_stuck = (lacks_leader or lacks_quorum) and (lacks_pod or roster.is_alone)
+        self._stuck_since = min(now, self._stuck_since) if is_stuck else inf
+        # A failover is short, and the other side may be about to ask.
+        if now - self._stuck_since >= MINORITY_WAITS_S * (not controller.is_cut_off):
+            self._until = now + _RETURN_S * lacks_pod
+        is_able = roster.launch.state == "going" and not roster.leaving and lead.last_step
+        is_due = now <= self._until and (is_stuck or lacks_pod)
+        return bool(is_able and is_due and self._ranks <= roster.connected)
+
+    def group(self) -> dict[int, Present] | None:
+        """The pod's answers, if all its ranks hold the last step that was decided."""
+        step, answers = self._lead.last_step, self._roster.answers
+        level = {
+            rank: its
+            for rank in sorted(self._ranks)
+            if (its := answers.get(rank)) and (live := its.live) and live.position == step
+            if not (live.finished or live.in_doubt or live.apart or its.is_new)
+        }
+        must_go_back = self._roster.cause in ("diverged", "undone")
+        return level if level.keys() == self._ranks and not must_go_back else None

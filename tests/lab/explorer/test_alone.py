@@ -1,0 +1,104 @@
+"""Outages of the spine, through which the lead's pod of a job with `mirror=True` trains alone."""
+
+import pytest
+
+from cotune.core.configuration import Setting
+from cotune.history.events import GenerationEntered, RoundApplied
+from rigs.explorer import cluster
+from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.world import World
+
+MIRRORED, SUMMED = Setting(32.0, 1, landing="mirror"), Setting(16.0, 1)
+CUT_AT, HEALED_AT = 5.0, 45.0
+
+
+@pytest.fixture
+def outage(monkeypatch):
+    """Makes a job at one setting. The first pod's link may come back `late_s` after the others."""
+
+    def make(pods, setting=MIRRORED, steps=60, seat=None, late_s=0.0):
+        def choose(policy, job, risky):
+            return cluster.Decision(job, setting, policy.grant(), cluster.Reason("always", ""))
+
+        monkeypatch.setattr(cluster.Restless, "_choose", choose)
+        world = World(0, pods, steps, step_s=1 / len({*pods}), checkpoint_every=600)
+        world.mirrors, world.network.straggle, world.network.latency = True, 0, 0.01
+        for pod in {*pods}:
+            world.at(CUT_AT, world.network.cut, blocks := world.link_of(pod, seat))
+            world.at(HEALED_AT + late_s * (pod == 0), world.network.heal, blocks)
+        return world
+
+    return make
+
+
+def steps_of(world, rank, since=0.0, until=1e9):
+    own = (it for it in world.of(RoundApplied) if it.rank == rank and since < it.at < until)
+    return [it.stamp.step for it in own]
+
+
+def finish(world):
+    assert world.run() and judge(world) == []
+    assert all(it.returned for it in world.ranks.values())
+    assert len({it.model.state.weights for it in world.ranks.values()}) == 1
+
+
+@pytest.mark.parametrize("setting", [MIRRORED, SUMMED])
+@pytest.mark.parametrize(
+    ("pods", "seat"), [([0, 0, 1, 1], None), ([0, 0, 0, 1], None), ([0, 1, 2], 0), ([0, 1, 2], 1)]
+)
+def test_the_leads_pod_trains_on_and_no_step_is_done_again(outage, pods, seat, setting):
+    finish(world := outage(pods, setting, seat=seat))
+    assert len(steps_of(world, 0, HEALED_AT - 20, HEALED_AT)) > 14
+    assert not steps_of(world, len(pods) - 1, CUT_AT + 3, HEALED_AT)
+    assert steps_of(world, 0) == [*range(1, 61)]
+
+
+def test_it_ends_with_the_weights_of_an_unbroken_run(outage):
+    finish(broken := outage([0, 0, 1, 1]))
+    whole = World(0, [0, 0, 1, 1], 60)
+    whole.mirrors = True
+    finish(whole)
+    assert broken.ranks[3].model.state.weights == whole.ranks[3].model.state.weights
+
+
+@pytest.mark.parametrize(("late_s", "is_kept"), [(25, True), (55, False)])
+def test_the_other_side_waits_for_as_long_as_the_outage_lasted_and_then_wins(
+    outage, late_s, is_kept
+):
+    finish(world := outage([0, 0, 1, 1], steps=130, late_s=late_s))
+    after = next(it.after_step for it in world.of(GenerationEntered) if it.generation > 1)
+    assert after > 50 if is_kept else after < 8
+    assert max(steps_of(world, 0, until=HEALED_AT + late_s)) > 50
+
+
+def test_a_relaunch_on_the_other_side_wins(outage):
+    world = outage([0, 1], steps=130, late_s=30)
+
+    def relaunch():
+        world.ranks[1].process.kill()
+        world.pods = [1, 1]
+        Faults(world).relaunch()
+
+    link_of_0 = lambda *ends: 0 in ends and ends[0] != ends[1]  # noqa: E731
+    world.at(HEALED_AT - 1, world.network.cut, link_of_0)
+    world.at(HEALED_AT + 30, world.network.heal, link_of_0)
+    world.at(HEALED_AT, relaunch)
+    assert world.run()
+    first, *_ = world.workers
+    assert "another lead has begun" in str(first.error)
+    assert not [it for it in world.of(RoundApplied) if it.stamp.generation == 1 and it.at > 77]
+    assert first.model.state.step > 50 and all(it.returned for it in world.ranks.values())
+    assert min(it.after_step for it in world.of(GenerationEntered) if it.generation > 1) == 0
+
+
+def test_a_job_that_ends_alone_waits_for_the_others_to_get_its_last_step(outage):
+    finish(world := outage([0, 0, 1, 1], steps=20))
+    assert max(steps_of(world, 0, until=HEALED_AT)) == 20
+    assert min(it.ended_at for it in world.workers) > HEALED_AT
+
+
+def test_a_signal_stashes_the_steps_taken_alone(outage):
+    world = outage([0, 0, 1, 1])
+    world.at(25, Faults(world).pre_empt_all)
+    finish(world)
+    assert steps_of(world, 0) == [*range(1, 61)] and len(steps_of(world, 0, 15, 35)) > 8
