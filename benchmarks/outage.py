@@ -162,8 +162,9 @@ def figures_of(job: Launch, stock: Launch, began: float, ended: float) -> dict:
     steps, acknowledged = job.steps(0, began, ended), job.acknowledged()
     stalls = [b - a for a, b in pairwise([began, *(at for at, _ in steps), ended])]
     during = [it for it in acknowledged if began < it < ended]
-    gaps = [b - a for a, b in pairwise([max(it for it in acknowledged if it < began), *during])]
-    gaps += [last] * ((last := ended - max([began, *during])) > max(gaps, default=0))
+    before = max(it for it in acknowledged if it < began)
+    *gaps, unended = (b - a for a, b in pairwise([before, *during, ended]))
+    gaps += [unended] * (unended > max(gaps, default=0))
     ranks, numbers = range(len(job.processes)), [step for _, step in job.steps()]
     return {
         "pace": round(len(steps) / len(stock.steps(0, began, ended)), 3),

@@ -53,8 +53,8 @@ def saved_settings_only(job: JobRecord):
 
 def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
     """Those that the step may have run under, since scripts are not told their generation."""
-    # The first copy of a job runs until it hears of the second (P9).
-    is_ousted = process_of(sent) in job.ousted
+    # The first copy of a job runs until it hears of the second (P9), and so does a pod alone.
+    is_ousted = process_of(sent) in job.ousted or id(sent) in job.lost_alone
     found = []
     for number, versions in job.generations.items():
         following = job.generations.get(number + 1)

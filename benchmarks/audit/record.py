@@ -12,6 +12,8 @@ from benchmarks.audit.plan import PODS, STREAMED_LANDINGS, JobPlan
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
 CLOCKS_AGREE_S = 0.1
+# A holder whose cut had healed this long before the job went on was within reach.
+RETURN_S = 10.0
 PARTITIONS = "cut", "split", "reject"
 # W12 says "about" 8 s and 4 s.
 DROPS_PAUSED_S, DROPS_CUT_OFF_S = 7.0, 3.5
@@ -214,6 +216,38 @@ class JobRecord:
     @cached_property
     def explained_rounds(self) -> list[Round]:
         return [each for each in self.rounds if each.sends]
+
+    @cached_property
+    def lost_alone(self) -> set[int]:
+        """The `id`s of contributions to steps that promise 3 does not count.
+
+        With `mirror=True`, one pod took them in a generation that had others. The next was given
+        to another side, while that pod was out of reach. They end once it can hear of that.
+        """
+        options, found = self.plan.options, set()
+        may_go_alone = options.get("mirror") or "mirror" in options.get("pin", ())
+        begun = [it for it in self.entries if it.kind == "generation"] if may_go_alone else []
+        shared = [it for it in self.explained_rounds if len({*map(self.pod_of, it.gots)}) > 1]
+        for before, new in pairwise(begun):
+            last = [it for it in shared if before.absent < it.got["at"] and it.began < new.absent]
+            if not last:
+                continue
+            lives = (life for life in self.lives if life.restore["at"] < new.seen)
+            ahead = (it for life in lives for it, _ in life.done if it["step"] > last[-1].step)
+            found |= {
+                id(sent)
+                for sent in ahead
+                if sent["step"] > new.resumes and sent["at"] > last[-1].began
+                if self.was_silent(
+                    sent | {"at": sent["at"] - RETURN_S}, new.seen, new.absent - RETURN_S
+                )
+            }
+        return found - {id(sent) for it in shared for sent in it.sends}
+
+    @cached_property
+    def standing_rounds(self) -> list[Round]:
+        rounds = self.explained_rounds
+        return [it for it in rounds if self.lost_alone.isdisjoint(map(id, it.sends))]
 
     @cached_property
     def streamed_rounds(self) -> list[Round]:

@@ -7,7 +7,15 @@ from itertools import pairwise
 import numpy as np
 
 from benchmarks.audit.plan import PODS
-from benchmarks.audit.record import CLOCKS_AGREE_S, PARTITIONS, JobRecord, Round, process_of, unless
+from benchmarks.audit.record import (
+    CLOCKS_AGREE_S,
+    PARTITIONS,
+    RETURN_S,
+    JobRecord,
+    Round,
+    process_of,
+    unless,
+)
 from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of, mean_corner
 from benchmarks.audit.streams import origins_of
 
@@ -17,10 +25,6 @@ OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2.7: (0.9, 1.1), 2: (0.5, 1.4), 1: (0
 # In the cautious form and the bold, as a mean square over that of one step.
 _MOST_OWED = 2, 16
 _DIVERGED_STEPS = 4
-# Of the lead's pod in mirrored steps: those, and the seconds that the last 16 of them may take.
-_MOST_AHEAD, _AHEAD_S = 16, 5.0
-# A holder whose cut had healed this long before the job went on was within reach.
-_RETURN_S = 10.0
 _LEAST_WAIT_S, _LONGEST_WAIT_S = 8.0, 120.0
 
 
@@ -124,7 +128,7 @@ def rank_state_is_exact(job: JobRecord):
 
 def no_step_done_again(job: JobRecord):
     """A job goes back only if it undoes something, or has no worker left that holds the step."""
-    for last, following in pairwise(job.explained_rounds):
+    for last, following in pairwise(job.standing_rounds):
         again = last.got["step"] + 1 - following.got["step"]
         if again > 0 and not _why_it_went_back(job, last, following):
             yield f"{again} steps up to {last.got} were done again at {following.got['at']:.1f}"
@@ -135,7 +139,9 @@ def no_step_done_again(job: JobRecord):
 def steps_done_again(job: JobRecord) -> Counter:
     """By the reason that excuses them."""
     counts = Counter()
-    for last, following in pairwise(job.explained_rounds):
+    if lost := len(job.explained_rounds) - len(job.standing_rounds):
+        counts["taken alone, and the other side won"] = lost
+    for last, following in pairwise(job.standing_rounds):
         if (again := last.got["step"] + 1 - following.got["step"]) > 0:
             counts[_why_it_went_back(job, last, following) or "no reason"] += again
     return counts
@@ -146,7 +152,7 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     # The steps are gone once a generation begins behind them, however long its first step takes.
     behind = (it for it in job.entries if it.kind == "generation" and it.resumes < last.step)
     gone = min((it.seen for it in behind if since < it.absent and it.seen < until), default=until)
-    healed_after = min(gone, following.began) - _RETURN_S
+    healed_after = min(gone, following.began) - RETURN_S
     alive = [sent for sent in last.sends if not job.has_died(sent, gone)]
     left = [sent for sent in alive if not job.was_silent(sent, gone, healed_after)]
     bad = (sent for sent in job.of("sent") if since < sent["at"] < until and np.isnan(sent["loss"]))
@@ -155,8 +161,6 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
     if is_gone and last.step == following.step:
         return "one step's holders lost"  # W11, W12.
-    if is_gone and _ran_ahead(job, last, following):
-        return "a pod that was ahead of its mirrors was lost"  # W11.
     awaited_s = _holders_awaited_s(job, last, following)
     if all(job.was_silent(sent, gone, healed_after, awaited_s) for sent in alive):
         return "all holders lost"  # P11, W24.
@@ -171,18 +175,6 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         if new.undoes and since < new.seen and new.absent < until:
             return "trial undone"  # W25: it goes back to a copy or its checkpoint.
     return None
-
-
-def _ran_ahead(job: JobRecord, last: Round, following: Round) -> bool:
-    """One pod went on alone, in the very generation in which another had mirrored it."""
-    recent = (it for it in job.explained_rounds if 0 <= last.began - it.began < _AHEAD_S)
-    rounds = {it.step: it for it in recent if it.got["setting"][2] == "mirror"}
-    shared, *lone = (rounds.get(step) for step in range(following.step - 1, last.step + 1))
-    if not (shared and shared.mirrors and all(lone) and len(lone) <= 1 + _MOST_AHEAD):
-        return False
-    begun = (it for it in job.entries if it.kind == "generation")
-    is_unbroken = not any(shared.got["at"] < it.absent and it.seen < last.began for it in begun)
-    return is_unbroken and all(len(it.by_pod) == 1 for it in lone[1:])
 
 
 def _holders_awaited_s(job: JobRecord, last: Round, following: Round) -> float:
@@ -213,12 +205,13 @@ def one_side_goes_on(job: JobRecord):
     But for rounds whose workers were all killed before it stepped again: it has taken over,
     which B4 allows from any step that is not behind a checkpoint.
     """
-    rounds = sorted(job.explained_rounds, key=lambda each: each.began)
+    rounds = sorted(job.standing_rounds, key=lambda each: each.began)
     starts, offered = [each.began for each in rounds], defaultdict(set)
     for sent in job.of("sent"):
         offered[process_of(sent)].add((sent["step"], sent["before"]))
     for life in job.lives:
-        if rounds and len(done := life.done) > 1:
+        done = [step for step in life.done if id(step[0]) not in job.lost_alone]
+        if rounds and len(done) > 1:
             sent, got = done[-1]
             # A pod that follows takes a mirrored step late, and it dates from when the lead's did.
             led = (it.began for it in job.rounds_at[got["step"]] if it.mirrors and got in it.gots)

@@ -135,7 +135,8 @@ def _ways_out(world: World) -> list[str]:
         applied = worker.model.applied
         if not (worker.error and applied and worker.model.has_stepped) or worker.left_it:
             continue
-        if not world.may_not_save(applied):
+        has_gone_on = (applied[0], applied[1] + 1) in world.taken_alone()
+        if not (has_gone_on or world.may_not_save(applied)):
             breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
     return breaches
 

@@ -95,6 +95,7 @@ class Roster:
         self.recovery = Recovery()
         # By rank of the group, while a generation runs.
         self._starts: Mapping[int, Start] = {}
+        self._is_alone = False
         # Those of the last group that have not hung up. One that does holds back at once.
         self._senders = set(range(workers))
         # Those that have, or died. They may only have given this lead up, or have left a stash.
@@ -159,7 +160,7 @@ class Roster:
 
     @property
     def is_alone(self) -> bool:
-        return self.running and next(iter(self._starts.values())).is_alone
+        return self.running and self._is_alone
 
     @property
     def answers(self) -> Mapping[int, Present]:
@@ -506,12 +507,14 @@ class Roster:
             return self.end_generation("lost-worker", f"ranks {lost} were lost")
         return []
 
-    def start(self, starts: Mapping[int, Start], purpose: CourseEvent = "train") -> Mail:
+    def start(
+        self, starts: Mapping[int, Start], purpose: CourseEvent = "train", is_alone: bool = False
+    ) -> Mail:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
         self._has_started = True
-        self._starts, self.recovery = starts, Recovery()
-        self._senders = self._senders if self.is_alone else set(starts)
+        self._starts, self._is_alone, self.recovery = starts, is_alone, Recovery()
+        self._senders = self._senders if is_alone else set(starts)
         self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
         self.isolations += self._was_isolated
         self.strays, self.stashless, self._silenced, self.predecessors = set(), set(), set(), {}

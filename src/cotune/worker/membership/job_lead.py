@@ -542,7 +542,7 @@ class JobLead:
         may_go_alone = spec.may_go_alone and self._context.may_lose_pods
         starts = rendezvous.starts(roster.call, begin, may_go_alone)
         self._outage.enter(starts[self._placement.rank])
-        self._gathering.post(roster.start(starts, purpose))
+        self._gathering.post(roster.start(starts, purpose, is_alone))
         self._review_uploads()
 
     def _tell_of(self, begin: ledger_side.Begin, rendezvous: Rendezvous, spec: JobSpec) -> None:
