@@ -125,7 +125,7 @@ class PostingTrainer(Hooks):
         self.is_set_up = self.has_checkpoint = False
         self.start = AgreedStart(learner)
         large = shard_count(learner.workers, self.gradient.nbytes)
-        # The header gets one of its own, as its shard is the only one that no other pod preseeds.
+        # The header gets one of its own, as it may differ by rank, and must then cross the spine.
         may_preseed = learner.workers > 1 and self.state_bytes - _SLACK_BYTES >= LARGE_BYTES
         self._shared_shards = large + (large > 1 or may_preseed)
         self.shards = self._shared_shards + 1

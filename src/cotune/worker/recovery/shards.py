@@ -167,11 +167,12 @@ class Shards:
         return next((rank for rank in self._finished(pod) if rank in able), pod[0])
 
     def _preseeds(self, makers: Sequence[int | None]) -> dict[int, int]:
-        """By shard, a rank of another pod that makes it too. The first may differ by rank."""
+        """By shard, a rank of another pod that makes it too."""
         store, plan, found = self._placement.ticket.store, self._plan, dict[int, int]()
         for index, maker in enumerate(makers):
             pod = preseed_of(plan, store.pods, maker) if store and maker is not None else None
-            if index and pod is not None:
+            # The first may differ by rank, and is then awaited in vain. No end must wait for that.
+            if pod is not None and (index or not self.uploader.is_last):
                 there = self._finished(plan.pods[pod].ranks)
                 able = [it for it in there if can_make(it, index, self._slices)]
                 found |= {index: able[-index % len(able)]} if able else {}
@@ -243,7 +244,9 @@ class Shards:
             else:
                 made = [await self._make(index, apart) for index in batch]
             shards = dict(zip(batch, made, strict=True))
-            large = {n for n, data in shards.items() if len(data) >= LARGE_BYTES}
+            # A small one is quicker to cross than to await, unless the spine is flooded.
+            least = LARGE_BYTES * uploader.is_last
+            large = {n for n, data in shards.items() if len(data) >= least}
             for each in large.intersection(preseeded):
                 uploader.preseed(position, shards[each])
             pods = {n: self._plan.pod_of[preseeds[n]] for n in large.intersection(preseeds)}
