@@ -65,9 +65,17 @@ def test_a_new_launch_may_pass_over_holders_only_after_eight_seconds(seconds, is
 
 
 @pytest.mark.parametrize(
-    ("first_by", "alone", "is_excused"), [((0, 1), 17, True), ((0, 1), 18, False), ((0,), 5, False)]
+    ("change", "is_excused"),
+    [
+        ({}, True),
+        ({"first_by": (0,)}, False),
+        ({"options": {}}, False),
+        ({"cut_s": 0}, False),
+        ({"last_at": 59}, False),
+    ],
+    ids=str,
 )
-def test_only_a_pod_that_ran_ahead_of_its_mirror_may_lose_a_few_steps(first_by, alone, is_excused):
+def test_only_a_pod_that_is_cut_off_from_its_mirror_may_train_in_vain(change, is_excused):
     def step(number, at, ranks):
         for rank in ranks:
             facts = {"job": "a", "rank": rank, "process": rank, "step": number, "at": at}
@@ -75,11 +83,18 @@ def test_only_a_pod_that_ran_ahead_of_its_mirror_may_lose_a_few_steps(first_by, 
             yield facts | {"kind": "sent", "before": "", "samples": [0], "loss": at + rank}
             yield facts | {"kind": "got", "outcome": "applied", "loss": at + ranks[0], "count": 1}
 
+    def entry(generation, after, at):
+        rest = 1.0, 0, after, 0, False, None, at - 1, at
+        return Entry(0, "generation", generation, 1, after + 1, [32, 1, "mirror"], *rest)
+
+    case = {"first_by": (0, 1), "options": {"mirror": True}, "cut_s": 30, "last_at": 39} | change
     events = [{"kind": "start", "job": "a", "rank": it, "process": it, "at": 1} for it in (0, 1)]
-    events += [{"kind": "fault", "action": "cut", "at": 10, "seconds": 30, "host": PODS[0]}]
-    events += [*step(0, 2, (0, 1)), *step(1, 10, first_by), *step(2, 20, [1])]
-    events += [it for n in range(1, 1 + alone) for it in step(1 + n, 10 + n / 10, [0])]
-    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+    cut = {"kind": "fault", "action": "cut", "at": 10, "seconds": case["cut_s"], "host": PODS[0]}
+    events += [cut, *step(1, 10, case["first_by"]), *step(2, 20, [1]), *step(3, 60, [1])]
+    events += [it for n in range(1, 30) for it in step(1 + n, 10 + n / 10, [0])]
+    events += step(31, case["last_at"], [0])
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), case["options"]))
+    job.entries = [entry(1, 0, 1), entry(2, 1, 19)]
     assert any(work.no_step_done_again(job)) != is_excused
 
 
