@@ -302,8 +302,9 @@ def kinds_of(kind):
     return [kind, *(it for each in kind.__subclasses__() for it in kinds_of(each))]
 
 
-def train(kind, pin, folder):
-    script, stock, steps = kind(folder), PostingTrainer.apply, []
+def noting_steps(run):
+    """Also gives for each step whether it was twinned, or else that it was missed."""
+    stock, steps = PostingTrainer.apply, []
 
     async def apply(trainer, commit):
         steps.append("missed" if commit.missed else trainer._assignment.twinned)
@@ -311,7 +312,12 @@ def train(kind, pin, folder):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(PostingTrainer, "apply", apply)
-        script.run(epochs=2, accumulation=2, pin=pin, **dict(kind.options))
+        return run(), steps
+
+
+def train(kind, pin, folder):
+    script, options = kind(folder), {"epochs": 2, "accumulation": 2, **dict(kind.options)}
+    _, steps = noting_steps(partial(script.run, pin=pin, **options))
     buffers = [it.flatten().float() for it in script.model.buffers()]
     draws = torch.rand(()).item(), np.random.rand(), random.random()
     return np.concatenate([weights(script.model), *buffers]), (script.seen, draws), steps

@@ -55,6 +55,10 @@ class Steps:
         return self.step if self.step and not self.step.committed else None
 
     def batches(self, step: Step[Any]) -> Iterator[Any]:
+        for _ in step.with_twins():
+            yield from self._batches(step)
+
+    def _batches(self, step: Step[Any]) -> Iterator[Any]:
         job, skipped = self._job, self._job.epochs.skipped(self._job.progress.epoch)
         self._open(step)
         while (step := self.step or step).has_more or self.ahead:
@@ -77,6 +81,8 @@ class Steps:
             yield batch
             self.end_update()
             job.refuse_changes()
+        if step.is_twin:
+            return
         if not step.committed and job.data.drops_short_round:  # None has a batch, after a resize.
             step.commit()
         elif not step.committed:
@@ -134,7 +140,10 @@ class Steps:
             step.next_batch()
             self._losses.append(self._losses[-1])
             job.backward(torch.zeros((), requires_grad=True), 1, self._losses[-1], count=1)
-        if not step.has_more:
+        if step.is_twin and not step.has_more:  # To its script, it accumulates for good.
+            step.hand_in()
+            self._accelerator.sync_gradients = False
+        elif not step.has_more:
             self._commit(step)
         elif self.ahead:
             step.next_batch()

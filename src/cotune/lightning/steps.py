@@ -112,6 +112,11 @@ class StepLoop(_TrainingEpochLoop):
 
     def train(self, job: TrainerAdapter, step: Step[Any]) -> StepResult | None:
         """None if the step was aborted, or a stop has cut it short."""
+        for _ in step.with_twins():
+            result = self._train(job, step)
+        return result
+
+    def _train(self, job: TrainerAdapter, step: Step[Any]) -> StepResult | None:
         self.follow(job)
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()
@@ -122,7 +127,7 @@ class StepLoop(_TrainingEpochLoop):
         self.replicas = Replicas(self, job, step)
         trainer = self.trainer
         # A streaming pod holds its own weights until the commit.
-        is_in_step = step.is_own and not step.setting.kind.pods_differ
+        is_in_step = step.is_own and not (step.setting.kind.pods_differ or step.is_twin)
         if is_in_step and self._validates_within(step):  # No snapshot can be taken there.
             job.take_snapshot()
         job.holding.begin_step(step.setting.kind.pods_differ)
@@ -147,6 +152,8 @@ class StepLoop(_TrainingEpochLoop):
                         job.end_now()
                         self._outdate_trainer_state()
                         return None
+            if step.is_twin:
+                return None
             if not step.committed:  # This worker had no batch.
                 self.replicas.finish_row()
                 self.commit_if_whole()
@@ -196,6 +203,8 @@ class StepLoop(_TrainingEpochLoop):
         if not has_loss:
             self._job.pass_over(count=1)
         self.replicas.finish_row()
+        if self.step.is_twin and not self.step.has_more:
+            raise _Aborted
         with swapped(self, _had_backward=has_loss):
             self.commit_if_whole()
         if self.step.committed and self._result.outcome == "aborted":

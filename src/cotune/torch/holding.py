@@ -131,6 +131,8 @@ class Holding:
 
     def begin_step(self, streams: bool) -> None:
         """Before a step's hooks. A streaming pod looks after what a step writes by itself."""
+        if self._learner.is_twin:  # It takes nothing back.
+            return
         self._look()
         self._is_in_step, names = True, [*filter(_is_scripts, self._parts)]
         weights = self.untrained.weights * self.untrained.moves

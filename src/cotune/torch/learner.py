@@ -115,6 +115,8 @@ class Learner(Generic[Batch]):
     hooks_open_epochs: bool = False
     # Another library's loop makes the passes, and takes them back.
     is_hosted: bool = False
+    # This process is a worker's twin, which makes another rank's passes and nothing else.
+    is_twin: bool = False
     # A rank that ends the job alone must not pass for one with no batch.
     ends_together: bool = False
     # The job may come to code its sums, so its exact steps count towards its churn too.

@@ -472,14 +472,14 @@ class Session(Generic[Batch]):
             why = why or "it has a process group, or no rank can load another's batches"
             raise InputError(f"no pod of this job can rest: {why}")
         limits = replace(self._limits, can_mirror=not why, has_group=is_even)
-        limits = self._limits = replace(limits, can_twin=not why and self._suits_twins())
+        limits = self._limits = replace(limits, can_twin=self._suits_twins())
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
         self._spec = decide_terms(spec, limits)
 
     def _suits_twins(self) -> bool:
         """A shard's pass needs its pod, and a trial of other sizes forks for itself."""
-        is_alone = not (self._pod or self._learner.resizer.resizable or self.is_hosted)
+        is_alone = not (self._pod or self._learner.resizer.resizable)
         is_on_host = all(it.is_cpu for it in self.model.parameters())
         return is_alone and is_on_host and self.data.suits_twins and containment.is_possible()
 

@@ -160,8 +160,8 @@ class Source(ABC, Generic[Batch]):
         return self._generators.capture()
 
     def states(self) -> States:
-        """All that the next micro-batches' random numbers follow from."""
-        return self.drawn()
+        """All that the next micro-batches' random numbers follow from, but for their order."""
+        return {n: it for n, it in self.drawn().items() if not n.startswith(self._of_order)}
 
     def first_states(self) -> States:
         """Those that `states` lacked until a loader's process had given its first batch."""

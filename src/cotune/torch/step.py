@@ -50,7 +50,7 @@ class SessionStep(Generic[Batch]):
         self.pass_writes, self.mirror = learner.pass_writes, learner.mirror
         # The present micro-batch is also another worker's, which is the one to count it.
         self.is_replica = False
-        self.is_twin = engine.is_twin
+        self.is_twin = learner.is_twin
 
     def __iter__(self) -> Iterator[Batch]:
         for _ in self.with_twins():
@@ -79,6 +79,10 @@ class SessionStep(Generic[Batch]):
                 vars(self).update(vars(type(self)(self._learner, twin, setting, self._on_commit)))
                 yield
         yield
+
+    def hand_in(self) -> None:
+        """In a twin, in place of the update. Its worker need then not wait for its next turn."""
+        self._engine.end_backward()
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""

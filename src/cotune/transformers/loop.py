@@ -234,7 +234,8 @@ class Loop:
             control.should_training_stop and state.global_step < state.max_steps
         )
 
-    def _train(self, step: Step[Any]) -> None:
+    def _make_passes(self, step: Step[Any]) -> int | None:
+        """Returns the epoch's batches so far, or None if a callback has ended the training."""
         trainer, job, passes = self._trainer, self.job, self._passes
         trainer.state.global_step, done = job.global_step, job.batches_done
         job.holding.begin_step(step.setting.kind.pods_differ)
@@ -246,7 +247,8 @@ class Loop:
                 if trainer.control.should_training_stop and step.is_own:
                     self._note_stop()
                     trainer.current_flos += passes.flops
-                    return job.end_now()
+                    job.end_now()
+                    return None
                 cuts = trainer.control.should_epoch_stop and step.is_own
                 why = "stock would carry the gradient into the next epoch; ask in on_step_end"
                 refuse("should_epoch_stop between micro-batches", cuts, why)
@@ -256,6 +258,14 @@ class Loop:
                 # An abort does not repeat that hook.
                 job.holding.begin_step(step.setting.kind.pods_differ)
             done += has_batch
+        self._trainer_state.step_is_open &= not step.is_twin
+        return done
+
+    def _train(self, step: Step[Any]) -> None:
+        trainer, job, passes = self._trainer, self.job, self._passes
+        for _ in step.with_twins():
+            if (done := self._make_passes(step)) is None:
+                return None
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
         )

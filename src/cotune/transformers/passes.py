@@ -55,6 +55,8 @@ class Passes:
         trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
         self._step, step.mirror.holders = step, [trainer]
+        if step.is_twin:
+            self._counts = None
         if self._counts:
             self._counts.begin(job.progress.step)
         if not step.peek_at(job.rank, 1):

@@ -28,8 +28,6 @@ class Engine:
     is_slow = False
     # The script's thread runs the job's code, or a handler to which that has passed a signal.
     is_in_job = False
-    # This process is a worker's twin, which makes passes and nothing else.
-    is_twin = False
 
     @property
     def step_is_aborted(self) -> bool:

@@ -259,7 +259,7 @@ class Gradients:
 
     def add_up_in(self, values: Floats) -> None:
         """In a twin, which takes no part in any exchange."""
-        self.shared, self._is_large, self.local = None, False, values
+        self.shared, self._is_large, self.local, self.on_added = None, False, values, len
         self._local_views = Views(torch.from_numpy(values), self.packing.sizes, self._views)
 
     def halves_sum(self, is_rounded: bool) -> bool:

@@ -42,8 +42,6 @@ class Answer(NamedTuple):
 class Twin(Engine):
     """It exists only in the copy, where it carries the steps."""
 
-    is_twin = True
-
     def __init__(
         self, learner: Learner[Any], rank: int, process: Process, weights: Weights
     ) -> None:
@@ -57,7 +55,8 @@ class Twin(Engine):
         try:
             self._weights.adopt()
             groups.stand_alone()
-            learner.rank, buffers, last = self._rank, dict(learner.buffers.present()), None
+            learner.rank, learner.is_twin = self._rank, True
+            buffers, last = learner.buffers.present(), None
             learner.gradients.add_up_in(self._process.gradient)
             while order := self._process.receive():
                 if last in (None, order.progress.step):
@@ -65,7 +64,7 @@ class Twin(Engine):
                 else:
                     data.step_done()
                 learner.assignment, learner.state.progress = order.assignment, order.progress
-                last, buffers = order.progress.step, buffers | order.buffers
+                last, buffers = order.progress.step, {**buffers, **order.buffers}
                 learner.buffers.write(buffers)
                 if learner.loss_scale.scaler:
                     learner.loss_scale.scaler.load_state_dict(order.scaler)
