@@ -14,7 +14,7 @@ HELP = (
     " the last three add +OPTION=VALUE for each further option of the Job, and then @FOLDER for"
     " another checkout"
 )
-_SETTING = r"\d+(\.\d+)?:\d+(:(\d+|on-time|split|late|mirror|rest))?"
+_SETTING = r"\d+(\.\d+)?:\d+(:(\d+|on-time|split|late|twin|mirror|rest))?"
 FIXED = f"fixed:{_SETTING}"
 FIXED_BY_TERMS = f"{FIXED}(/{_SETTING})*"
 # cotune is stopped at this many times the owner's compute; a pin sooner, as most are poor.
