@@ -215,8 +215,9 @@ class PostingTrainer(Hooks):
         ranks = commit.ranks or self._assignment.participants
         commit, self._is_matched = without_digests(commit, len(ranks))
         applied, gradients = await self._apply(commit), self._learner.gradients
-        # No mirrored gradient is sent again, and a sum that stays in the segment is lent uncopied.
-        if not (self._assignment.mirrors and gradients.summed is gradients.bf16.whole):
+        # An unsent gradient need not last, and a sum that stays in the segment is lent uncopied.
+        is_unsent = self._assignment.mirrors or (self._assignment.twinned and not commit.missed)
+        if not (is_unsent and gradients.summed is gradients.bf16.whole):
             gradients.alternate()
         self._learner.replica.pod = None
         return self._unless_outlier(applied)
