@@ -85,7 +85,7 @@ def test_an_etcd_that_is_passed_over_is_named_with_the_line_that_takes_it(
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "192.0.2.1"])
-def test_the_old_etcd_is_fetched_only_for_loopback(install, monkeypatch, tmp_path, host):
+def test_the_old_etcd_is_fetched_only_for_loopback(install, capsys, monkeypatch, tmp_path, host):
     monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
     monkeypatch.setattr(programs, "install", fetch := AsyncMock())
     replicas = [Address("localhost", 1), Address(host, 1)]
@@ -96,6 +96,20 @@ def test_the_old_etcd_is_fetched_only_for_loopback(install, monkeypatch, tmp_pat
         asyncio.run(ensure_programs("3.4"))  # As an earlier release has done.
     asyncio.run(ensure_programs("3.4", replicas))
     assert fetch.call_count == 1
+    assert ("lacks security fixes" in capsys.readouterr().err) == (host != "127.0.0.1")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/the-fetched-etcd-is-old.md"
+)
+def test_nor_does_a_copy_that_was_fetched_for_loopback_serve_at_another_address(
+    install, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
+    monkeypatch.setattr(programs, "install", AsyncMock())
+    asyncio.run(ensure_programs("3.4", [Address("127.0.0.1", 1)]))
+    with pytest.raises(CotuneError, match="security fixes"):
+        asyncio.run(ensure_programs("3.4", [Address("192.0.2.1", 1)]))
 
 
 @pytest.mark.parametrize(

@@ -59,10 +59,15 @@ async def ensure_programs(series: str = FETCHED_ETCD, replicas: Sequence[Address
     etcd_programs(series)
     if shutil.which("etcd") and not _etcd_on_path(series):
         print(_passed_over(series), file=sys.stderr)
-    if _etcd_on_path(series) or _marker().exists():
+    if _etcd_on_path(series):
         return
     if exposed := [each.host for each in replicas if not is_loopback(each.host)]:
-        raise _unsafe(series, f"at {exposed[0]}")
+        if not _marker().exists():
+            raise _unsafe(series, f"at {exposed[0]}")
+        # Namespaces of one machine may run a copy that is here. They look like hosts to a node.
+        print(_unsafe(series, f"at {exposed[0]}"), file=sys.stderr)
+    if _marker().exists():
+        return
     _prefix().mkdir(parents=True, exist_ok=True)
     with _marker().with_suffix(".lock").open("w") as lock:
         await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
