@@ -1,0 +1,75 @@
+"""Runs the commands of the manual's walk-through, as the page has them, on fewer steps."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from importlib.metadata import metadata
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+from msgspec.json import decode
+from torch.nn.functional import cross_entropy
+
+from cotune.cluster.folder import _free_ports
+from cotune.controller.core.status import Explanation
+from examples import tiny_text
+from rigs.ports import free_port
+
+ROOT = Path(__file__).parents[2]
+PAGE = (ROOT / "docs" / "first-job.md").read_text("utf-8")
+JOBS = "first", "mirrored", "plain"
+# Twelve steps, of the page's 256.
+SEQUENCES = 192
+
+
+def replace_in(path, pattern, new):
+    text, count = re.subn(pattern, new, path.read_text())
+    assert count
+    path.write_text(text)
+
+
+def commands():
+    """The tests' set-up has installed the package, with that extra."""
+    install, *rest = "".join(re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)).splitlines()
+    extra = re.fullmatch(r'pip install "\.\[(\w+)]"', install)[1]
+    assert extra in metadata("cotune").get_all("Provides-Extra")
+    accounts = [f"cotune explain {job} --json > {job}.json" for job in JOBS]
+    return "\n".join([*rest[:-1], *accounts, rest[-1]])
+
+
+@pytest.mark.timeout(600)  # It starts twelve processes that import PyTorch.
+def test_the_walk_through_ends_with_a_measured_saving_and_the_model(tmp_path):
+    examples, first = shutil.copytree(ROOT / "examples", tmp_path / "examples"), _free_ports(30)
+    replace_in(examples / "tiny_text.py", "sequences=4096", f"sequences={SEQUENCES}")
+    replace_in(examples / "slow-cluster.toml", r"74(\d\d)", lambda it: str(first + int(it[1])))
+    given = {name: it for name, it in os.environ.items() if not name.startswith("COTUNE_")}
+    given |= {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    given |= {"PET_MASTER_PORT": str(free_port()), "COTUNE_PORT": str(free_port())}
+    given |= {"COTUNE_STASH": str(tmp_path / "stash")}
+    try:
+        script = ["bash", "-ec", commands()]
+        said = subprocess.check_output(script, cwd=tmp_path, env=given, text=True)
+    finally:
+        subprocess.run(["cotune", "down", "--cluster", tmp_path / "slow-cluster"], env=given)
+
+    losses = [float(each) for each in re.findall(r"^loss (\d\.\d{4})", said, re.MULTILINE)]
+    assert len(losses) == 2 * len(JOBS) and max(losses) - min(losses) < 0.01
+    assert "What held it back: waiting for gradients" in said and "mirror=True" in said
+
+    default, mirrored, plain = (
+        decode((tmp_path / f"{job}.json").read_text(), type=Explanation).lately for job in JOBS
+    )
+    # The cap sets these times: the plain job waits for over a second in each step.
+    for each in default, mirrored:
+        assert 0 <= each.least_saved_s < plain.seconds - each.seconds
+    assert mirrored.sent_bytes < default.sent_bytes < plain.sent_bytes
+    assert default.saved_bytes == pytest.approx(plain.sent_bytes - default.sent_bytes, rel=0.1)
+
+    model, (inputs, labels) = tiny_text.ByteModel(), tiny_text.text_dataset(SEQUENCES)[:]
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / "model" / "model.safetensors"))
+    with torch.no_grad():
+        assert abs(cross_entropy(model(inputs), labels) - losses[0]) < 1e-3
