@@ -5,6 +5,9 @@
 
 A job is tuned (live, with tolerance=0.02); run in observe mode, which a claim assumes; and, live,
 with each option that `explain` advised. Other jobs stay as they were. Times are from step 1.
+
+Advice names a setting, and is given only if that is forecast to save a quarter of the time. The run
+that follows it must take that kind of step and save that much, or this exits with 1.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -25,6 +28,7 @@ from unittest import mock
 import no_harm
 from msgspec.structs import replace
 
+from cotune.controller.core.advice import _WORTH_SAYING
 from cotune.history.events import JobAccounted
 from cotune.history.files import read_history
 from cotune.lab.scenario.loading import load
@@ -101,23 +105,25 @@ def live(name):
     gradient_bytes = 4 * sum(each.numel() for each in parameters if each.requires_grad)
 
     def run(options):
-        """The job's last account, in a cluster of its own so that no run learns from another."""
+        """The job's accounts, in a cluster of its own so that no run learns from another."""
         word = {} if "extra_training" in options else {"tolerance": 0.02}
         with TemporaryDirectory() as history:
             with no_harm.cluster(gradient_bytes / CROSSING_S, Path(history)) as admit:
                 launch(admit, "job", name, word | options)
             events = read_history(Path(history))
-        return [event.account for event in events if isinstance(event, JobAccounted)][-1]
+        return [event.account for event in events if isinstance(event, JobAccounted)]
 
-    tuned = run({})
-    found = list(claims(name, tuned.totals, run({"mode": "observe"}).totals))
+    tuned = run({})[-1]
+    found = list(claims(name, tuned.totals, run({"mode": "observe"})[-1].totals))
     for advice in tuned.suggestions:
         pairs = (each.split("=") for each in advice.option.split(", "))
         advised = run({option: json.loads(value.lower()) for option, value in pairs})
-        gain = 100 * (1 - advised.totals.seconds / tuned.totals.seconds)
-        found.append(
-            (f"{name} {advice.option} ({advised.stay[0]})", "percent advised", gain, 0, 100)
-        )
+        gain = 100 * (1 - advised[-1].totals.seconds / tuned.totals.seconds)
+        took = [each.stay[0] for each in advised if each.stay]
+        as_named = sum(each.kind == advice.setting.kind for each in took)
+        whose = f"{name} {advice.option} ({advice.setting}; ended at {took[-1]})"
+        found.append((whose, "percent advised", gain, 100 * _WORTH_SAYING, 100))
+        found.append((whose, "reports advised", as_named, 1, len(took)))
     return found
 
 
@@ -142,12 +148,14 @@ def main():
     for kind, rows in by_kind.items():
         below = sum(truth < least for truth, least, _ in rows)
         above = sum(truth > most for truth, _, most in rows)
-        width = median((most - least) / abs(truth) for truth, least, most in rows)
+        width = median((most - least) / (abs(truth) or 1) for truth, least, most in rows)
         print(
             f"{kind}: {len(rows) - below - above} of {len(rows)} in range, {below} below it and "
             f"{above} above. The median range is {width:.2f} times the truth wide."
         )
+    advised = by_kind["percent advised"] + by_kind["reports advised"]
+    return int(any(truth < least for truth, least, _ in advised))
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())
