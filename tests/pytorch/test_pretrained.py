@@ -13,12 +13,13 @@ import transformers
 
 from cotune.accelerate import Accelerator
 from cotune.lightning import Trainer as LightningTrainer
-from cotune.torch import Job
+from cotune.torch import Job, assembly
 from cotune.transformers import Trainer
 from tests.pytorch import hosting
 from tests.pytorch.test_transformers import GPT2, texts
 
 LORA = {"task_type": "CAUSAL_LM", "fan_in_fan_out": True}
+PROMPT = {"task_type": "CAUSAL_LM", "num_virtual_tokens": 2}
 ADAPTERS = {
     "lora": peft.LoraConfig(**LORA),
     "dora": peft.LoraConfig(**LORA, use_dora=True, trainable_token_indices=[1, 2]),
@@ -144,13 +145,40 @@ def test_a_model_whose_path_is_no_file_name_still_exports_its_weights(tmp_path):
     assert [it.name for it in tmp_path.iterdir() if it.suffix != ".shard"] == ["model.safetensors"]
 
 
+def require_no_random_model(folder):
+    with pytest.raises((ValueError, KeyError, OSError)):
+        transformers.AutoModel.from_pretrained(folder)
+    transformers.GPT2Config(**GPT2).save_pretrained(folder)
+    with pytest.raises(KeyError, match="wrap the model"):
+        transformers.AutoModelForCausalLM.from_pretrained(folder)
+
+
+@pytest.mark.parametrize("kind", [peft.PromptTuningConfig, peft.PrefixTuningConfig])
+def test_a_prompt_lies_beside_its_base(tmp_path, kind):
+    base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
+    by_job(model := peft.get_peft_model(base, kind(**PROMPT)), tmp_path / "export")
+    (tmp_path / "base").mkdir()
+    for name in "config.json", "model.safetensors":
+        (tmp_path / "export" / name).rename(tmp_path / "base" / name)
+    base = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    loaded, tokens = peft.PeftModel.from_pretrained(base, tmp_path / "export"), torch.tensor([[2]])
+    torch.testing.assert_close(loaded(tokens).logits, model.eval()(tokens).logits)
+
+
+def test_an_adapter_from_before_exports_had_configs_gives_no_random_model(tmp_path, monkeypatch):
+    monkeypatch.setattr(assembly, "describe", lambda *_: b"")
+    base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
+    by_job(model := peft.get_peft_model(base, peft.LoraConfig(**LORA)), tmp_path)
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / "model.safetensors"))
+    require_no_random_model(tmp_path)
+
+
 def test_an_adapter_that_peft_computes_gets_no_config_and_still_trains(tmp_path, caplog):
-    prompt = peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2)
+    prompt = peft.PromptEncoderConfig(**PROMPT, encoder_hidden_size=4)
     base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
     by_job(peft.get_peft_model(base, prompt), tmp_path)
     assert "from_pretrained will not open" in caplog.text
-    with pytest.raises(ValueError, match=r"config\.json"):
-        transformers.AutoModel.from_pretrained(tmp_path)
+    require_no_random_model(tmp_path)
 
 
 @pytest.mark.parametrize("case", ["pissa", "olora", "two", "another later"])
@@ -164,6 +192,8 @@ def test_adapters_that_from_pretrained_would_get_wrong_are_exported_as_trained(t
     if case == "another later":
         model.add_adapter("other", ADAPTERS["lora"])
     job.export(tmp_path)
-    assert [it.name for it in tmp_path.iterdir() if it.suffix != ".shard"] == ["model.safetensors"]
+    files = {it.name for it in tmp_path.iterdir() if it.suffix != ".shard"}
+    assert files == {"model.safetensors", "adapter_config.json"}
+    require_no_random_model(tmp_path)
     exported = safetensors.torch.load_file(tmp_path / "model.safetensors")
     torch.testing.assert_close(exported, dict(model.state_dict()), rtol=0, atol=0)

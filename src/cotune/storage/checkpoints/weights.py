@@ -29,6 +29,13 @@ _PIECE = re.compile(rf"pod/\d+/(\d+)\.{PIECES}\.({re.escape(MODEL_PREFIX)}.*)")
 # If streaming pods had not settled: by a weight's name, the number of their distances from it.
 UNSETTLED = "unsettled weights"
 _MOVE = re.compile(r"pod/\d+/(\d+)\.moves\.(\d+)")
+# Given a config, `from_pretrained` passes over PEFT's names, and makes a random model. It reads
+# this file too, and then fails with these words.
+_PEFTS_NAME = re.compile(r"^(base_model\.model|prompt_encoder)\.|\.base_layer\.")
+_NOT_PRETRAINED = {
+    "adapter_config.json": b'{"peft_type": "none: wrap the model as its script does, and then '
+    b'load model.safetensors with load_state_dict"}'
+}
 
 _REALS = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _TYPE_NAMES = {"bool": "BOOL", "bfloat16": "BF16", "uint8": "U8", "complex64": "C64"}
@@ -82,6 +89,8 @@ def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
         named = {old for names in told.weights.values() for old in names.values()}
         if not named <= model.keys() <= told.names:
             told = Pretrained()  # The script has changed its model's form since it began.
+        if not told.files and any(map(_PEFTS_NAME.search, model)):
+            told = Pretrained(_NOT_PRETRAINED)
         weights = {
             file: {new: model[old] for new, old in names.items()}
             for file, names in told.weights.items()

@@ -77,14 +77,18 @@ def _save(model: Any, tokenizer: Any, folder: Path) -> dict[str, dict[str, str]]
         raise ValueError("it has several adapters, or one that changes its base at each load")
     own = sys.modules["peft"].get_peft_model_state_dict(model, dict(state), active)
     names = {id(tensor): name for name, tensor in state.items()}
+    if adapter.is_prompt_learning:  # Of an encoder that is only a table, PEFT saves a copy.
+        table, *layers = (name for name in state if name.startswith("prompt_encoder."))
+        names |= {id(it): table for it in own.values() if not layers and it.equal(state[table])}
     if any(id(tensor) not in names for tensor in own.values()):
         raise ValueError(f"PEFT computes what a {adapter.peft_type} adapter saves")
     adapter.inference_mode = True
     adapter.save_pretrained(folder)
     prefix, plain = _PEFT_PREFIX * (base is model), {}
+    wrapper = "base_model." if adapter.is_prompt_learning else _PEFT_PREFIX * (base is not model)
     for name in state:
-        if adapters.keys().isdisjoint(name.split(".")):
-            plain[_WRAPPED.sub("", name).removeprefix(_PEFT_PREFIX)] = name
+        if adapters.keys().isdisjoint(name.split(".")) and name.startswith(wrapper):
+            plain[_WRAPPED.sub("", name).removeprefix(wrapper)] = name
     # PEFT reads DoRA's magnitudes by either name, but transformers passes over the short one.
     added = {
         prefix + name + ".weight" * name.endswith("lora_magnitude_vector"): names[id(tensor)]
