@@ -129,7 +129,7 @@ def drawing_before_and_after_the_signal(stop):
     return evaluating(stop, is_passed=True)
 
 
-def drawing_under_accelerate(stop):
+def drawing_under_accelerate(stop, forks=True):
     from tests.pytorch.accelerate_scripts import make_accelerator, rest, resume
 
     be_impatient()
@@ -144,7 +144,7 @@ def drawing_under_accelerate(stop):
         optimizer.zero_grad()
         if job := getattr(accelerator, "job", None):
             job.step_done()
-        with torch.random.fork_rng():
+        with torch.random.fork_rng(enabled=forks):
             for _ in DataLoader(range(1)):
                 if number.item() == stop == 5:
                     os.kill(os.getpid(), signal.SIGTERM)
@@ -175,6 +175,15 @@ def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):
     unbroken = Launcher(tmp_path, "ddp", 1).run(script, None)
     # It would be stopped again if it did that step a second time.
     np.testing.assert_allclose(launcher.run(script, 4), unbroken, atol=1e-6)
+
+
+def test_under_accelerate_too_a_save_that_lacks_draws_is_refused(issue_ticket, tmp_path):
+    pytest.importorskip("accelerate")
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    (worker := launcher.start(0, drawing_under_accelerate, 5, False)).process.join()
+    assert worker.process.exitcode == -signal.SIGTERM, worker.result()
+    with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+        launcher.run(drawing_under_accelerate, 4, False)
 
 
 class Still(Pair):

@@ -3,6 +3,7 @@
 import logging
 import os
 import signal
+import sys
 import time
 
 import pytest
@@ -167,6 +168,49 @@ def test_a_save_that_cut_short_a_script_that_draws_is_refused(launch, tmp_path, 
     assert saved_steps(tmp_path) == [5]
     with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
         launch.run(drawing_late, *how)
+
+
+def writing_late(what, ends=""):
+    """It writes after step 2 and step 5. In that one, the launch `ends` before the write."""
+    be_impatient()
+    model, optimizer = (line := classifier()), torch.optim.Adam(line.parameters())
+    model.register_buffer("count", torch.zeros(1))
+    job = Job(model, optimizer, points(40), max_steps=8, pin=SUMS)
+    for step in job.steps():
+        for inputs, labels in step:
+            step.backward(cross_entropy(model(inputs), labels), count=1)
+        number = step.commit().step
+        job.step_done()
+        if number == 5 and ends:
+            meet(job)
+            if ends == "signal":
+                signal.raise_signal(signal.SIGTERM)
+                time.sleep(600)
+            torch.rand(int(ends == "draw and exit"))
+            sys.exit(3)
+        if number in (2, 5):
+            bias = model[0].bias
+            torch.rand(int(not what))
+            written = {"weight": bias.data, "buffer": model.count}
+            written["moment"] = optimizer.state[bias]["exp_avg"]
+            written.get(what, torch.zeros(1))[-1] += 1
+            optimizer.param_groups[0]["lr"] /= 1 + (what == "rate")
+
+
+@pytest.mark.parametrize(
+    ("what", "ends"),
+    [("weight", "signal"), ("", "draw and exit")]
+    + [(what, "exit") for what in ("weight", "buffer", "moment", "rate")],
+)
+def test_so_is_one_that_lacks_a_write_however_the_script_ended(launch, tmp_path, what, ends):  # noqa: F811
+    assert 0 not in run_out(launch, writing_late, what, ends) and saved_steps(tmp_path) == [5]
+    with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+        launch.run(writing_late, what)
+
+
+def test_but_a_script_that_only_draws_may_leave_straight_after_step_done(launch, tmp_path):  # noqa: F811
+    assert run_out(launch, writing_late, "", "exit") == [3, 3] and saved_steps(tmp_path) == [5]
+    launch.run(writing_late, "")
 
 
 def in_slow_steps(stalls):

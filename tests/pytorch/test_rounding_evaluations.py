@@ -33,13 +33,14 @@ def evaluate(model, stops):
     model.float()
 
 
-def session(stops, _, rounds_on=(0, 1), pin=(32, 1)):
+def session(stops, _, rounds_on=(0, 1), pin=(32, 1), keep=()):
     """Only a launch that `stops` evaluates, as a resume does not repeat that."""
     if len(rounds_on) > 1:
         be_impatient()
     torch.manual_seed(0)
     model = torch.nn.Linear(4, 1)
-    job = Session(model, torch.optim.SGD(model.parameters(), 0.01), max_steps=9, pin=pin)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    job = Session(model, optimizer, max_steps=9, pin=pin, keep=keep)
     for step in job.steps():
         if stops and job.own_steps == STEP and job.rank not in rounds_on:
             os.kill(os.getpid(), signal.SIGTERM)
@@ -89,6 +90,10 @@ def test_all_save_the_weights_from_before_it(script, stashes, launcher, tmp_path
     if stashes:
         first.environment["COTUNE_GRACE"], stopped = 8, partial(without_a_leader, stopped)
     ended(first, stopped, tmp_path)
+    if script is session:  # Its save lacks the rounding, which the trainer does again.
+        with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+            launcher(job).run(as_torchrun, partial(script, False), tmp_path)
+        script = partial(script, keep=["step"])
     found = launcher(job).run(as_torchrun, partial(script, False), tmp_path)
     [unbroken, _] = launcher(None).run(as_torchrun, partial(script, False), tmp_path)
     assert resumed_from(first) == STEP and found == 2 * [pytest.approx(unbroken, abs=1e-6)]
@@ -104,5 +109,5 @@ def test_a_streaming_job_keeps_its_step(launcher, tmp_path):  # noqa: F811
     script, first = partial(session, pin=(4, 1, "split")), launcher("rounds-streams")
     first.environment["COTUNE_GRACE"] = 8
     ended(first, partial(script, True), tmp_path)
-    launcher("rounds-streams").run(as_torchrun, partial(script, False), tmp_path)
+    launcher("rounds-streams").run(as_torchrun, partial(script, False, keep=["step"]), tmp_path)
     assert resumed_from(first) >= STEP

@@ -34,8 +34,8 @@ class Gathering(Module):
         self.losses.clear()
 
 
-def launch(leaves, at, kind=Trainer, width=1):
-    return fit(Gathering(width), DataLoader(ROWS, 4), leaves, kind, at, max_epochs=2)
+def launch(leaves, at, kind=Trainer, width=1, **options):
+    return fit(Gathering(width), DataLoader(ROWS, 4), leaves, kind, at, max_epochs=2, **options)
 
 
 @pytest.mark.parametrize(
@@ -65,7 +65,7 @@ def test_lists_that_do_not_all_fit_begin_empty(twice, caplog):  # noqa: F811
 def test_so_do_all_ranks_lists_if_one_was_given_anothers(saved_by, others_have_theirs):
     strategy = SimpleNamespace(reduce_boolean_decision=lambda own: own and others_have_theirs)
     given = {"callbacks": [], "lightning_module": Gathering(), "strategy": strategy}
-    trainer = SimpleNamespace(global_rank=0, world_size=2, **given)
+    trainer = SimpleNamespace(global_rank=0, world_size=2, global_step=1, **given)
     lists = [["module.losses", None, [0.5]]]
     StepOutputs(trainer).restore({"lists": lists, "place": [saved_by, 2], "is whole": True})
     assert trainer.lightning_module.losses == []
@@ -74,3 +74,11 @@ def test_so_do_all_ranks_lists_if_one_was_given_anothers(saved_by, others_have_t
 def test_a_hook_that_fails_for_want_of_outputs_is_told_why(twice):  # noqa: F811
     with pytest.raises(KeyError, match="let it pass over an empty one"):
         twice(lambda leaves: launch(leaves, ("on_validation_epoch_end", 8), width=100_000))
+
+
+@pytest.mark.parametrize(
+    ("at", "ends"), [(("on_validation_epoch_end", 8), [1]), (("on_before_backward", 7), [0, 1])]
+)
+def test_the_keyword_that_it_names_leaves_that_hook_out_as_stock_does(twice, at, ends):  # noqa: F811
+    ours = twice(lambda leaves: launch(leaves, at, width=100_000, cotune={"keep": ["step"]}))
+    assert [*ours.ends] == ends and ours.ends[1][1] == [*range(8, 16)]

@@ -226,6 +226,7 @@ class Loop:
             self._give_loader_back(job, epoch)
             self.finish()
         else:
+            job.boundary.late_work.end()  # A relaunch repeats the code that closes the epoch.
             self._leave(job, epoch)
 
     def _next_step(self, job: AcceleratorJob) -> Step[Any] | None:

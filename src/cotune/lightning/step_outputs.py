@@ -6,17 +6,19 @@ step, so its relaunch may go straight to a hook that reads them.
 
 import logging
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from itertools import accumulate
 from operator import is_
 from typing import Any
 
 import torch
+from lightning.pytorch.trainer import call
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
+from cotune.torch.tools import swapped
 
 # In a rank's own part of a checkpoint. An output may hold every prediction.
 ROOM_BYTES = 256 * 1024
@@ -31,8 +33,8 @@ class StepOutputs:
         self._watched: set[str] = set()
         # The lists that have got an earlier launch's outputs, each with those.
         self._restored: list[tuple[list[Any], list[Any]]] = []
-        # The open epoch has steps of an earlier launch, whose outputs are not all here.
-        self._lacks_some = False
+        # The open epoch has steps of an earlier launch, whose outputs are not all here; how many.
+        self._lacks_some, self._lost_at = False, 0
 
     def watch(self) -> None:
         """Before an epoch's first step in this launch."""
@@ -73,7 +75,7 @@ class StepOutputs:
         return bool(saved and saved["is whole"] and saved["place"] == self._place)
 
     def _go_without(self, saved: Any) -> None:
-        self._lacks_some = True
+        self._lacks_some, self._lost_at = True, self._trainer.global_step
         if saved and (saved["lists"] or not saved["is whole"]):
             _log.warning("lists of step outputs begin empty in mid-epoch, as under stock")
 
@@ -102,9 +104,17 @@ class StepOutputs:
             if self._lacks_some:
                 error.add_note(
                     "The job has resumed inside this epoch, without its earlier steps' outputs. "
-                    "If this hook reads a list of those, let it pass over an empty one."
+                    "If this hook reads a list of those, let it pass over an empty one. Or pass "
+                    'keep=["step"], which leaves out `on_train_epoch_end` here, as stock does.'
                 )
             raise
+
+    def ending(self, is_waived: bool) -> AbstractContextManager[None]:
+        """Stock leaves out the end of an epoch in which a relaunch has no step to take."""
+        if not (is_waived and self._lacks_some and self._trainer.global_step == self._lost_at):
+            return nullcontext()
+        _log.warning("`on_train_epoch_end` is left out, as that epoch's outputs are lost")
+        return swapped(call, _call_callback_hooks=_no_hook, _call_lightning_module_hook=_no_hook)
 
     def end_epoch(self) -> None:
         """A list that the epoch's end has left alone is the script's own, and so starts again."""
@@ -136,6 +146,10 @@ def fitting(outputs: Mapping[str, Any]) -> dict[str, Any]:
             if len(snapshots.pack({"lists": lists})) <= ROOM_BYTES:
                 return {**outputs, "lists": lists}
     return {**outputs, "lists": [], "is whole": False}
+
+
+def _no_hook(*_: object, **__: object) -> None:
+    pass
 
 
 def _lists(value: Any) -> Mapping[Any, list[Any]]:

@@ -96,7 +96,8 @@ class Tallies:
         def end_epoch() -> None:
             has_gap = any(is_incomplete(each._update_count) for each in self._metrics.values())
             has_gap |= self._lacks_a_rank
-            with passing_over(self._trainer) if has_gap else nullcontext():
+            hooks = self.outputs.ending(loop.job.boundary.late_work.is_waived)
+            with passing_over(self._trainer) if has_gap else nullcontext(), hooks:
                 stock_end()
             self.outputs.end_epoch()
             self._lacks_a_rank, self._had_gap = False, has_gap

@@ -105,6 +105,7 @@ class TrainerAdapter(Job[Any]):
     def repeatable(self) -> Iterator[None]:
         """Around hooks that a relaunch can call again. A save from in here is from before them."""
         if not (self.step and self.step.is_under_way):
+            self.boundary.late_work.end()
             self.take_snapshot()
         outer, self._is_in_hooks = self._is_in_hooks, True
         yield

@@ -38,8 +38,7 @@ _FEW_VALUES = 80_000_000
 class StepBoundary:
     def __init__(self, learner: Learner[Any]) -> None:
         self._learner, state = learner, learner.state
-        is_waived = learner.is_hosted or "step" in state.keeps
-        self.late_work = late = late_work.LateWork(learner.batches.drawn, is_waived)
+        self.late_work = late = late_work.LateWork(learner.batches.drawn, "step" in state.keeps)
         state.own[late_work.NAME], state.of_all[late_work.NAME] = late, late.of_all
         state.revise_data = lambda data: learner.batches.with_draws(data, late.drawn)
         # What the script may yet do for a step, or empty. Only a trainer knows what it has left.

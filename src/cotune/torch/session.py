@@ -54,10 +54,11 @@ from cotune.torch.support import (
     refuse_writes_in_forward,
     refusing_other_optimizers,
 )
+from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tools import swapped
-from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, safe_bound
+from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, safe_bound, tensors_in
 from cotune.torch.update.rates import Rates
-from cotune.torch.update.several import as_one
+from cotune.torch.update.several import as_one, swap_options
 from cotune.torch.update.updater import Goal, StepResult
 
 _log = logging.getLogger(__name__)
@@ -387,7 +388,7 @@ class Session(Generic[Batch]):
             self._learner.take_buffers_back()
         self._take_snapshot(is_repeated=False)
         if self.boundary.is_done:  # At the top of the loop, a relaunch repeats what follows.
-            self.boundary.late_work.begin(DONE * self.boundary.is_open, self._scripts_state)
+            self.boundary.late_work.begin(DONE * self.boundary.is_open, self._saved_state)
 
     def _take_snapshot(self, is_repeated: bool) -> None:
         self._learner.buffers.catch_up()
@@ -407,6 +408,21 @@ class Session(Generic[Batch]):
     def _scripts_state(self) -> object:
         objects = self._learner.state.scripts_objects().items()
         return fingerprint({name: it.state_dict() for name, it in objects}, "state").digest
+
+    def _saved_state(self) -> object:
+        """All that the script may change in a save, but for the generators."""
+        if self.progress.finished:  # It may now merge an adapter, or cast its model.
+            return self._scripts_state()
+        buffers = [
+            buffer
+            for module in self.model.modules()
+            for name, buffer in module._buffers.items()
+            if name not in module._non_persistent_buffers_set
+        ]
+        optimizer, weights = self.rates.optimizer, self._learner.state.digest()
+        moments = Glimpse([*tensors_in([*optimizer.state.values()])]).signs_of_writes()
+        rest = fingerprint(buffers, "buffers").digest, repr(swap_options(optimizer))
+        return self._scripts_state(), weights, moments, rest
 
     def stop(self, *, reached_target: bool = False) -> None:
         """End the job on every worker after the next step. Any one rank may call it."""

@@ -9,8 +9,14 @@ from cotune.torch.checkpoint import snapshots
 from cotune.torch.generators import States
 
 NAME, COMMIT, DONE = "late work", "a commit", "`step_done()`"
-_WORKS = "draws random numbers (as opening a DataLoader does) or changes its objects after %s"
-_REMEDY = "Pass your evaluation to `job.steps(evaluate=...)`, which a relaunch repeats"
+# The script has left its loop, and drawn nothing. A `break` then looks like an error that came
+# before its work, so this counts only against a script that does more than draw.
+_LEFT = "`step_done()`, where it then left its loop"
+_WORKS = "draws random numbers (as opening a DataLoader does) or changes saved state after %s"
+_REMEDY = (
+    "Pass your evaluation to `job.steps(evaluate=...)`, which a relaunch repeats. "
+    "Under Accelerate, put it before a step's first forward pass"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -19,40 +25,42 @@ class LateWork:
     """Watches what follows a commit, or `step_done`, until the script is back at a boundary."""
 
     def __init__(self, draws: Callable[[], States], is_waived: bool) -> None:
-        self._draws, self._is_waived = draws, is_waived
-        # After which of the two the script has worked, and has been cut short.
+        self._draws, self.is_waived = draws, is_waived
+        # After which of these the script has worked, and has been cut short.
         self._seen, self._cut = set[str](), set[str]()
         # Which of them a save without the script would lack the sequel of; and the state there.
         self._after, self.drawn = "", States()
         self._has_changed: Callable[[], bool] = bool
 
-    def begin(self, after: str, objects: Callable[[], object] = bool) -> None:
+    def begin(self, after: str, state: Callable[[], object] = bool) -> None:
         self.end()
-        before, self._after, self.drawn = objects(), after, self._draws() if after else {}
-        self._has_changed = lambda: objects() != before
+        before, self._after, self.drawn = after and state(), after, self._draws() if after else {}
+        self._has_changed = lambda: state() != before
 
     def end(self) -> None:
         if not (drawn := self.drawn):
             return
-        has_worked = drawn != self._draws() or self._has_changed()
+        has_changed = self._has_changed()
+        has_worked = has_changed or drawn != self._draws()
         after, self.drawn = self._after, {}
         self._after = after if has_worked and after == DONE else ""
         if self._after and DONE not in self._seen:
             _log.warning(f"the script {_WORKS}, which no snapshot holds. {_REMEDY}", DONE)
         if has_worked:
-            self._seen.add(after)
+            self._seen |= {after, _LEFT} if has_changed else {after}
         self._refuse()
 
     def mark(self, own_part: bytes, has_left: bool) -> bytes:
         """From any thread, for a save without the script. Only `step_done` gives its word."""
         after, drawn = self._after, self.drawn
-        if not (after and own_part) or (has_left and drawn):
+        if not (after and own_part):
             return own_part
         # After `step_done`, draws that are under way may be inside `fork_rng`, as the manual asks.
-        has_drawn = drawn and after == COMMIT and drawn != self._draws()
+        has_drawn = drawn and (after == COMMIT or has_left) and drawn != self._draws()
+        cut = _LEFT if has_left and drawn and not has_drawn else after
         tree = snapshots.unpack([own_part])[0]
         seen = {*self._seen, after} if has_drawn else self._seen
-        tree["own"][NAME] = {"seen": sorted(seen), "cut": sorted({*self._cut, after})}
+        tree["own"][NAME] = {"seen": sorted(seen), "cut": sorted({*self._cut, cut})}
         return snapshots.pack(tree)
 
     def state_dict(self) -> dict[str, list[str]]:
@@ -63,7 +71,7 @@ class LateWork:
 
     def load_state_dict(self, ranks: Any, /) -> None:
         self._seen.update(*(it["seen"] for it in ranks))
-        self._cut = set[str]().union(*(it["cut"] for it in ranks if not self._is_waived))
+        self._cut = set[str]().union(*(it["cut"] for it in ranks if not self.is_waived))
         self._after, self.drawn = "", {}
         self._refuse()
 

@@ -342,7 +342,7 @@ class PostingTrainer(Hooks):
         _log.error(GIVEN_UP, self._learner.rank, self.own_step, why)
         if not self.can_be_left_out:
             raise Unsavable(why)
-        return self._last_part if self.has_left else mark(self._unfinished_part())
+        return mark(self._last_part if self.has_left else self._unfinished_part())
 
     @property
     def can_be_left_out(self) -> bool:
