@@ -84,6 +84,15 @@ def test_a_far_slower_worker_is_given_nothing_and_tried_ever_more_seldom():
     assert tried == [0, 1, 2, 3, 124, 365, 846]
 
 
+def test_it_gets_no_lane_until_a_try_has_shown_it_well_again():
+    quotas, well = Quotas(4, range(4), keeps_batch=True), {0: 0.1, 1: 0.1, 2: 0.1}
+    seen = []
+    for now, pace in (0, {3: 1}), (3, {3: 1}), (200, {}), (201, {3: 0.1}):
+        quotas.observe(now, (well | pace).items(), 0.01)
+        seen.append((bool(quotas.far_slower), quotas.may_crawl))
+    assert seen == [(False, False), (True, True), (False, True), (False, False)]
+
+
 @pytest.mark.parametrize(
     ("each", "away", "share"), [(4, 1, 1 / 2), (128, 9, 1 / 2), (4, 2, 1 / 3), (2, 1, 1 / 3)]
 )

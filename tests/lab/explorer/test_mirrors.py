@@ -41,9 +41,7 @@ def lag_at(world, moment):
 
 
 def test_no_schedule_breaks_a_promise_or_hangs():
-    outcomes = [explore(seed, mirrors=True) for seed in (*range(16), 71, 152)]
-    # One lane has all 14 places, so its steps are long even once no worker crawls.
-    outcomes.append(explore(123, mirrors=True, deadline=900))
+    outcomes = [explore(seed, mirrors=True) for seed in (*range(16), 71, 123, 152)]
     outcomes += [explore(seed, mirrors=True, has_rank_state=True) for seed in range(4)]
     assert [it[:2] for it in outcomes if it.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())

@@ -62,6 +62,12 @@ class Quotas:
         slow = {rank for rank, times in self.slowness.items() if times >= _FAR_SLOWER}
         return set() if self.is_even else slow.intersection(self._participants if slow else ())
 
+    @property
+    def may_crawl(self) -> bool:
+        """Some worker is far slower, or was when it was set aside and has not been timed since."""
+        untried = self._benched_s.keys() & self._crawls_since.keys() & {*self._participants}
+        return bool(self.far_slower or (untried and not self.is_even))
+
     def keep_even(self) -> None:
         self.is_even, self._by_accumulation = True, {}
 

@@ -118,7 +118,8 @@ class Steering:
         is_whole = sizes.total() == self._workers
         is_even = is_whole and (kind.predicts or len(set(sizes.values())) == 1)
         is_able = is_even or (self._elastic and not self._quotas.is_even)
-        return is_able and len(sizes) > 1 and not (self.spec.why_unmirrored or self.far_slower)
+        is_able &= not self._quotas.may_crawl
+        return is_able and len(sizes) > 1 and not self.spec.why_unmirrored
 
     def measure(
         self,
