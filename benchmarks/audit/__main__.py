@@ -3,6 +3,9 @@
     python -m benchmarks.audit run FOLDER      ten hosts in namespaces on this machine, then judge
     python -m benchmarks.audit judge FOLDER    a record that is already there
 
+It exits with 0 if every promise held, and with 1 if one was broken. With 2 there is no verdict: the
+audit itself failed, or saw too little to show that each check can fail. It needs `ip` and `nft`.
+
 On ten machines with agreeing clocks, run `host` on each with the same arguments but its number,
 gather their folders into one, and judge that. Hosts 0 to 2 are controllers, 3 to 5 stores, 6 to 8
 pods, and 9 the operator's. A host that loses power may be started again with the same command.
@@ -17,9 +20,10 @@ import shutil
 import subprocess
 import sys
 import time
+import traceback
 from pathlib import Path
 
-from benchmarks.audit.plan import HOSTS, OPERATOR, PODS, STORES, Plan
+from benchmarks.audit.plan import HOSTS, NO_VERDICT, OPERATOR, PODS, STORES, Plan
 
 SELF = [sys.executable, "-m", "benchmarks.audit"]
 START_UP_S = 50
@@ -29,6 +33,8 @@ def run(options) -> int:
     """All of it lives in private namespaces, which take every process with them when they end."""
     from cotune.cluster.programs import ensure_programs
 
+    if missing := [name for name in ("ip", "nft", "nsenter") if not shutil.which(name)]:
+        raise FileNotFoundError(f"install {' and '.join(missing)} first")
     asyncio.run(ensure_programs())  # The hosts have no way out, and would refuse to fetch it.
     options.folder.mkdir(parents=True)
     private = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -81,7 +87,7 @@ def host(options) -> int:
 def judge(options) -> int:
     from benchmarks.audit.report import report
 
-    return 0 if report(options.folder, options.json) else 1
+    return report(options.folder, options.json)
 
 
 def main() -> int:
@@ -100,7 +106,11 @@ def main() -> int:
     one.add_argument("--start", type=float, help="the Unix time at which the jobs start")
     one.add_argument("--data", type=Path, help="for the cluster's folder")
     options = parser.parse_args()
-    return verbs[options.verb](options)
+    try:
+        return verbs[options.verb](options)
+    except Exception:
+        traceback.print_exc()
+        return NO_VERDICT
 
 
 if __name__ == "__main__":

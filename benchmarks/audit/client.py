@@ -15,6 +15,8 @@ import torch
 from benchmarks.audit.plan import (
     CHECKPOINT_EVERY_S,
     EVALUATION_S,
+    LEAST_STEPS,
+    OVERTIME_S,
     TOO_LATE,
     JobPlan,
     Plan,
@@ -145,7 +147,8 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
             note("evaluates", step=result.step)
             while now() < evaluates + EVALUATION_S:
                 time.sleep(COMPUTE_S)
-        if now() > run.at(plan.ends):
+        is_short = plan.ends == 1 and bookmark.step < LEAST_STEPS
+        if now() > run.at(plan.ends) + is_short * OVERTIME_S:
             note("stop", step=bookmark.step)
             job.stop(reached_target=plan.outcome == "reached")
     end = model_in(weights_of(model), latest_of(job, model))

@@ -109,6 +109,7 @@ class Desk(Host):
             jobs = ((self._ask("status") or {}).get("fleet") or {}).get("jobs", [])
             if jobs and all(job["state"] in ENDED for job in jobs):
                 break
+            time.sleep(2)
         for job in jobs:
             name, source = job["name"], job["name"].partition("-")[0]
             self.note("state", job=name, state=job["state"])

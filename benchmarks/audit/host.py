@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -74,7 +75,13 @@ class Host:
         self.plan, self.number, self.folder, self.out = plan, number, folder, out
         self.note = partial(log, out, f"host-{number}", host=number)
         self._cutting = Lock()
+        threading.excepthook = self._note_mishap
         nft(FIREWALL)
+
+    def _note_mishap(self, raised) -> None:
+        """A thread that dies would otherwise only leave faults or evidence out."""
+        threading.__excepthook__(raised)
+        self.note("mishap", text=repr(raised.exc_value))
 
     def command(self, *words: object) -> list[str]:
         return [sys.executable, "-m", "cotune", *map(str, words), "--cluster", str(self.folder)]

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.audit import spoilers
-from benchmarks.audit.plan import CONTROLLERS, JOBS, PODS
+from benchmarks.audit.plan import BROKEN, CONTROLLERS, HELD, JOBS, NO_VERDICT, PODS
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
 from benchmarks.audit.record import JobRecord, Record, Round
 from benchmarks.audit.streams import transitions
@@ -19,7 +19,7 @@ BREACHES_SHOWN = 3
 MOST_JUDGES = 8
 
 
-def report(folder: Path, as_json: bool) -> bool:
+def report(folder: Path, as_json: bool) -> int:
     lines = [line for path in folder.rglob("*.jsonl") for line in path.read_text().splitlines()]
     text = f"[{','.join(lines)}]"
     promises = *OF_EACH_JOB, *OF_THE_CLUSTER
@@ -29,7 +29,13 @@ def report(folder: Path, as_json: bool) -> bool:
     verdicts = {promise.__name__: each for promise, each in zip(promises, found, strict=True)}
     summary = {"promises": verdicts, **counts}
     print(json.dumps(summary, indent=2)) if as_json else show(**summary)
-    return all(each["can_fail"] and not each["breaches"] for each in verdicts.values())
+    return exit_code(verdicts.values(), counts["mishaps"])
+
+
+def exit_code(verdicts, mishaps: Counter) -> int:
+    if any(each["breaches"] for each in verdicts):
+        return BROKEN
+    return HELD if not mishaps and all(each["can_fail"] for each in verdicts) else NO_VERDICT
 
 
 def verdict_of(promise, text: str) -> dict:
@@ -62,6 +68,7 @@ def tally(record: Record) -> dict[str, Counter]:
     jobs = [JobRecord(record, plan) for plan in JOBS]
     shares = [(job.name, sent / most) for job in jobs for *_, sent, most in rate_windows(job)]
     return {
+        "mishaps": Counter(each["text"] for each in record.of("mishap")),
         "faults": Counter(f"{fault['action']} {_victim(fault)}" for fault in struck),
         "rounds by setting": Counter(
             "{0:g} {2}".format(*each.got["setting"]).strip() for job in jobs for each in job.rounds
@@ -69,6 +76,7 @@ def tally(record: Record) -> dict[str, Counter]:
         "rounds by crew": Counter(
             _participants(job, each) for job in jobs for each in job.explained_rounds
         ),
+        "rounds by job": Counter(job.name for job in jobs for _ in job.rounds),
         "streamed rounds": Counter(job.name for job in jobs for _ in job.streamed_rounds),
         "pods' distances": sum(map(transitions, jobs), Counter()),
         "steps done again": sum(map(steps_done_again, jobs), Counter()),

@@ -97,7 +97,8 @@ def one_model_between_steps_in_a_pod(record):
 
 def averages_follow(record):
     """One step begins it afresh."""
-    for got in [it for it in _job(record, "late").rounds if "average" in it.got][9].gots:
+    rounds = (each for plan in JOBS for each in JobRecord(record, plan).explained_rounds)
+    for got in [each for each in rounds if "average" in each.got][9].gots:
         got["average_corner"] = got["latest_corner"]
 
 
@@ -145,13 +146,17 @@ def no_step_done_again(record):
         event["step"] -= 3 * (event["step"] // 10)
 
 
-def one_side_goes_on(record, job="exact"):
+def one_side_goes_on(record, job="exact", before="other"):
     """Other processes train from other weights meanwhile."""
     for event in record.of("launch", "start", "restore", "sent", "got", job=job):
-        twin = event | {"process": -event["process"]}
+        twin = event | {"process": -event["process"], "at": event["at"] + 1e-3}
         if event.get("loss"):
-            twin |= {"loss": 2 * event["loss"], "before": "other"}
+            twin |= {"loss": 2 * event["loss"], "before": before or event.get("before")}
         record.add(twin)
+
+
+def one_side_goes_on_from_the_same_weights(record):
+    one_side_goes_on(record, before="")
 
 
 def one_side_goes_on_mirrored(record):
@@ -210,8 +215,8 @@ def no_version_skipped(record):
 
 
 def trains_on_without_controller(record):
-    for sent in record.of("sent", job="exact"):
-        sent["setting"] = [16.0, 1, ""]
+    for sent in record.of("sent"):
+        sent["setting"] = [16.0, 3, ""]
 
 
 def restarts_from_newest(record):

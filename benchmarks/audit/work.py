@@ -218,14 +218,27 @@ def one_side_goes_on(job: JobRecord):
             until = min([sent["began"], *led]) - CLOCKS_AGREE_S
             since = done[0][1]["at"] + CLOCKS_AGREE_S
             own = offered[process_of(life.restore)]
+            during = rounds[bisect_left(starts, since) : bisect_left(starts, until)]
+            during = [it for it in during if it.got["at"] < until]
+            again = _repeated(during, done)
             beside = [
                 each.got
-                for each in rounds[bisect_left(starts, since) : bisect_left(starts, until)]
-                if each.got["at"] < until
-                and (each.got["step"], each.sends[0]["before"]) not in own
+                for each in during
+                if (each in again or (each.got["step"], each.sends[0]["before"]) not in own)
                 and not _was_taken_over(job, each, done)
             ]
             yield unless(not beside, f"{beside[:1]} ran beside {process_of(life.restore)}")
+
+
+def _repeated(rounds: list[Round], own: list[tuple[dict, dict]]) -> set[Round]:
+    """Two sides that sum exactly have the same weights, so only their losses tell them apart.
+
+    One such step is for `no_step_done_again` to judge. Two in a row make a second side.
+    """
+    applied = {got["step"]: got for _, got in own if got["outcome"] == "applied"}
+    later = (it for it in rounds if applied.get(it.step, it.got)["at"] < it.got["at"])
+    again = {it.step: it for it in later if applied[it.step]["loss"] != it.got["loss"]}
+    return {each for step, each in again.items() if step - 1 in again}
 
 
 def _was_taken_over(job: JobRecord, by_others: Round, own: list[tuple[dict, dict]]) -> bool:
