@@ -54,8 +54,12 @@ Draws that are under way at the signal count too, but only without `step_done()`
 A script that does not fork is still refused, at its next evaluation.
 
 To refuse every such save, or to go back to a checkpoint, would be exact in all cases. Both were rejected, as they would cost a script that keeps the contract a launch or its steps at each signal in a long evaluation.
-So `step_done()` is still believed where nothing speaks against it: if the only work of the whole run was the part that was cut off, or it writes only to weights, the optimizer or unregistered objects.
-Work that an exception cuts short is not marked either, as a generator cannot tell that from a `break`. Trainers and Accelerate get only the warning.
+So `step_done()` is still believed where nothing speaks against it: if the only work of the whole run was the part that was cut off, or it writes only to unregistered objects.
+
+At first only draws and objects were watched, an exception cut nothing short, and trainers and Accelerate got only a warning. Now the weights, buffers, rates and moments are watched too, under every interface.
+That takes two more hashes of the weights for each `step_done()`, whose time was not measured. The moments are read by their versions and a sample, so a write through `.data` to a few of them can be missed.
+A generator cannot tell an exception from a `break`. To count every such exit as a cut would refuse each relaunch of a script that leaves at a time limit, and elsewhere only opens a `DataLoader` after `step_done()`.
+So an exit counts if the script has drawn since the call, or is seen at any step to do more than draw.
 
 ## Why a handler still raises
 

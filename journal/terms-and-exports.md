@@ -18,6 +18,9 @@ A wrong guess: that PEFT's own names suit transformers' loader. In transformers 
 
 Another: that every adapter can lie beside its base. PiSSA and OLoRA take their first value out of the base at each load, so the export's base lost it twice, and logits were off by 0.04 and 0.02. A second adapter was left out, even if it was the one trained (0.23). Such models are now exported whole, under their own names.
 
+An export with PEFT's names and no config, as of a checkpoint from before 0.6.0, still gave a random model once a config was copied in. Another name for its file would have broken the documented `load_state_dict`.
+So it gets an `adapter_config.json` of no known type, on which `from_pretrained` fails with the remedy. That needs PEFT to be installed where it is loaded. Prompt and prefix tuning now lie beside their base, as PEFT only copies their table.
+
 ## Terms
 
 Narrowing the settings in the controller alone would have been a few lines. It cannot widen them, which is what advice asks for: the lead refuses what its own spec forbids, and a tolerance turns on

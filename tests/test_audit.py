@@ -1,9 +1,11 @@
 """The audit's judge, on records that are made by hand."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
-from benchmarks.audit import promises, streams, work
+from benchmarks.audit import promises, report, streams, work
 from benchmarks.audit.plan import PODS, JobPlan
 from benchmarks.audit.record import Entry, JobRecord, Record
 from benchmarks.audit.samples import CORNER, corner_of, mean_corner
@@ -96,6 +98,29 @@ def test_only_a_pod_that_is_cut_off_from_its_mirror_may_train_in_vain(change, is
     job = JobRecord(Record(events), JobPlan("a", (0, 1), case["options"]))
     job.entries = [entry(1, 0, 1), entry(2, 1, 19)]
     assert any(work.no_step_done_again(job)) != is_excused
+
+
+@pytest.mark.parametrize(("shared_steps", "is_caught"), [(1, False), (3, True)])
+def test_a_second_side_is_caught_though_it_has_the_same_weights(shared_steps, is_caught):
+    events = [{"kind": "start", "job": "a", "rank": it, "process": it, "at": 0} for it in (0, 1)]
+    for rank, steps in enumerate([range(1, 8), range(3, 3 + shared_steps)]):
+        for step in steps:
+            at = step + rank / 4
+            facts = {"job": "a", "rank": rank, "process": rank, "step": step, "loss": at}
+            facts |= {"setting": [32, 1, ""], "began": at, "at": at}
+            events.append(facts | {"kind": "sent", "before": step, "samples": [0]})
+            events.append(facts | {"kind": "got", "outcome": "applied", "count": 1, "at": at + 0.1})
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+    assert any(work.one_side_goes_on(job)) == is_caught
+
+
+@pytest.mark.parametrize(
+    ("breaches", "can_fail", "mishaps", "code"),
+    [([], True, "", 0), (["a"], False, "a", 1), ([], False, "", 2), ([], True, "a", 2)],
+)
+def test_the_exit_code_tells_a_breach_from_no_verdict(breaches, can_fail, mishaps, code):
+    verdicts = [{"breaches": [], "can_fail": True}, {"breaches": breaches, "can_fail": can_fail}]
+    assert report.exit_code(verdicts, Counter(mishaps)) == code
 
 
 @pytest.mark.parametrize(("signalled_at", "is_excused"), [(0, False), (11, True), (15, False)])

@@ -232,7 +232,17 @@ class JobRecord:
             last = [it for it in shared if before.absent < it.got["at"] and it.began < new.absent]
             if not last:
                 continue
-            lives = (life for life in self.lives if life.restore["at"] < new.seen)
+            # A pod that alone began the next generation has won, and its steps count.
+            first = {
+                self.pod_of(it)
+                for it in self.of("sent", step=new.resumes + 1)
+                if it["at"] > new.absent
+            }
+            lives = (
+                it
+                for it in self.lives
+                if it.restore["at"] < new.seen and first != {self.pod_of(it.restore)}
+            )
             ahead = (it for life in lives for it, _ in life.done if it["step"] > last[-1].step)
             found |= {
                 id(sent)

@@ -12,6 +12,8 @@ What the epoch's end leaves in a list is taken out again, so that a history star
 At first, of larger outputs only the latest came back, and after a resize or a death a rank got another's: an epoch's mean was 0.019 off. Now every rank gets all of its own, or all begin empty, as under stock, and the log says so.
 A hook that fails on an empty list is told how to allow for that. Refusing the relaunch was rejected, as every kill would then stop a job for a figure that stock does not keep. So was deleting the saved lists, which would bring back the crash after every signal in a validation.
 
+Stock leaves the hook out if no step of the epoch is left. To do that unasked would turn a loud stop into a silent difference, so it takes `keep=["step"]`, which the error names.
+
 A running job that went back to a checkpoint kept its later outputs, and so counted those steps twice. Its lists now go back with it.
 
 Cost: a shallow copy of those lists in each step. It was not measured.

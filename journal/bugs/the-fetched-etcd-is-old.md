@@ -20,4 +20,6 @@ A node cannot tell by itself, but replicas can tell each other. Each now reports
 Namespaces of one machine still run it. Any 3.4 from 3.4.22 on, such as Debian 12's, opens the same disks and joins the same ledger, so an upgrade stays one node at a time.
 Replicas of 0.5.1 name no machine, so the first one to be upgraded runs the old etcd until it next starts. A running member is never stopped for this, which could cost the quorum.
 
-Tests: `test_the_old_etcd_is_fetched_only_for_loopback`, `test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_machines`; and `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.
+A copy that is already in the cache serves replicas of one machine at any address, with a warning. A seventh search of conda-forge found nothing later. To refuse it would also stop every rig whose hosts are namespaces.
+
+Tests: `test_the_old_etcd_is_fetched_only_for_loopback`, `test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_machines`; and `test_nor_does_a_copy_that_was_fetched_for_loopback_serve_at_another_address` and `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.

@@ -180,6 +180,14 @@ def test_no_terms_are_given_while_a_replica_would_drop_them(monkeypatch, tmp_pat
             asyncio.run(admin.issue_ticket(cluster, "job", **given))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its release is not kept")
+def test_nor_while_a_replica_that_has_never_run_this_release_is_down(monkeypatch, tmp_path):
+    reports = [NodeReport(state="serving", machine="a")] * 2 + [Unreachable("is down")]
+    monkeypatch.setattr(admin, "gather_reports", AsyncMock(return_value=reports))
+    with pytest.raises(InputError, match="controller:2"):
+        asyncio.run(admin.require_terms_kept(create_cluster(tmp_path / "cluster")))
+
+
 def test_a_ticket_of_the_first_release_says_to_issue_it_again(tmp_path):
     store = {"endpoints": [], "bucket": "b", "region": "r", "key_id": "i", "secret": "s"}
     old = {"format": 1, "job": "my lm", "key": "a2V5", "store": store}

@@ -170,8 +170,8 @@ def test_a_save_that_cut_short_a_script_that_draws_is_refused(launch, tmp_path, 
         launch.run(drawing_late, *how)
 
 
-def writing_late(what, ends=""):
-    """It writes after step 2 and step 5. In that one, the launch `ends` before the write."""
+def writing_late(what, ends="", after=(2, 5)):
+    """It writes `after` those steps. In step 5, the launch `ends` before the write."""
     be_impatient()
     model, optimizer = (line := classifier()), torch.optim.Adam(line.parameters())
     model.register_buffer("count", torch.zeros(1))
@@ -188,7 +188,7 @@ def writing_late(what, ends=""):
                 time.sleep(600)
             torch.rand(int(ends == "draw and exit"))
             sys.exit(3)
-        if number in (2, 5):
+        if number in after:
             bias = model[0].bias
             torch.rand(int(not what))
             written = {"weight": bias.data, "buffer": model.count}
@@ -206,6 +206,13 @@ def test_so_is_one_that_lacks_a_write_however_the_script_ended(launch, tmp_path,
     assert 0 not in run_out(launch, writing_late, what, ends) and saved_steps(tmp_path) == [5]
     with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
         launch.run(writing_late, what)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no launch sees such work")
+def test_so_is_one_that_cut_off_the_only_such_work(launch, tmp_path):  # noqa: F811
+    assert run_out(launch, writing_late, "weight", "exit", [5]) == [3, 3]
+    with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+        launch.run(writing_late, "weight", "", [5])
 
 
 def test_but_a_script_that_only_draws_may_leave_straight_after_step_done(launch, tmp_path):  # noqa: F811
