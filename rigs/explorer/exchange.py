@@ -29,6 +29,8 @@ from rigs.explorer.network import Network
 SILENCE_S, OUTAGE_S = 2.0, 1.0
 # Or a pod with no micro-batch could commit in the instant that it applied the step before.
 ADDING_S = 1e-6
+# For which a message that can wait is passed by others on the spine.
+WAITING_S = 0.1
 
 
 def coded(values: Floats, bits: float) -> Floats:
@@ -168,8 +170,10 @@ class Exchange:
     def obey(self, grant: Grant) -> None:
         self.grant = grant
 
-    def send(self, peer: int, message: bytes) -> None:
-        if link := self._links.get(peer):
+    def send(self, peer: int, message: bytes, can_wait: bool = False) -> None:
+        if can_wait and self.plan and self.plan.pod_of[peer] != self.plan.pod_of[self.rank]:
+            self.process.after(WAITING_S, self.send, peer, message)
+        elif link := self._links.get(peer):
             link.send(self, "hear", self.rank, message)
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:

@@ -62,6 +62,23 @@ def test_any_cutting_of_the_stream_gives_back_what_was_sent(
     assert sink.messages == messages
 
 
+@pytest.mark.parametrize("write_size", [64, 1000])
+def test_messages_that_can_wait_hold_up_neither_others_nor_frames(write_size):
+    outbox, parts = Outbox(SEED), [bytes([number]) * 100 for number in range(5)]
+    for part in parts:
+        outbox.add_message(part, can_wait=True)
+    stream = b"".join(outbox.take(write_size))
+    outbox.add_message(b"vote")
+    for chunk in range(2):
+        outbox.add_frame(frame(chunk, bytes(100)))
+    sink = Sink()
+    sink.on_frame = lambda _stamp, label, _payload: sink.messages.append(label.chunk)
+    while len(outbox):
+        stream += b"".join(outbox.take(write_size))
+    Reader(SEED, sink).feed(memoryview(stream))
+    assert sink.messages == [parts[0], b"vote", 0, parts[1], 1, *parts[2:]]
+
+
 def test_a_frame_that_was_cut_short_is_not_delivered():
     outbox = Outbox(SEED)
     outbox.add_frame(frame(0, bytes(500)))

@@ -52,7 +52,7 @@ def crossed(monkeypatch):
     """The sizes of all that is sent between pods."""
     sizes = []
 
-    def count(send, size, link, item):
+    def count(send, size, link, item, _can_wait=False):
         sizes.extend([size(item)] * bool(link.pacer))
         send(link, item)
 

@@ -34,7 +34,7 @@ class Spine:
         monkeypatch.setattr(rounds, "_decode", self._counting(rounds._decode))
 
     def _holding(self, send):
-        def hold(link, item):
+        def hold(link, item, _can_wait=False):
             call = partial(self._send, send, link, item)
             self._held.append(call) if link.pacer else call()
 

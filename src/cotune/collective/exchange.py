@@ -73,8 +73,8 @@ class TreeExchange:
                 if link.connection:
                     link.connection.heed_cut()
 
-    def send(self, peer: int, message: bytes) -> None:
-        self._mesh.links[peer].send_message(message)
+    def send(self, peer: int, message: bytes, can_wait: bool = False) -> None:
+        self._mesh.links[peer].send_message(message, can_wait)
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
         if (link := self._mesh.links[peer]).connection:

@@ -142,8 +142,8 @@ class Exchange(Protocol):
     def obey(self, grant: Grant) -> None:
         """Takes effect at once, in the middle of a transfer too."""
 
-    def send(self, peer: int, message: bytes) -> None:
-        """Send a small message ahead of all data. It is dropped if the link is down."""
+    def send(self, peer: int, message: bytes, can_wait: bool = False) -> None:
+        """Send a message, ahead of all data unless it `can_wait`. A link that is down drops it."""
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
         """Send a parcel, which no abort drops. It is dropped if the link is down."""

@@ -73,20 +73,24 @@ def _sealed(record: Record, content: bytes, seed: int) -> bytes:
 
 
 class Outbox:
-    """What waits to be written to one peer. Messages go before frames."""
+    """What waits to be written to one peer. Messages go before frames.
+
+    Those that can wait go one at a time, after all other messages and in turn with frames.
+    """
 
     def __init__(self, seed: int, checked: bool = True) -> None:
         self._seed, self._checked = seed, checked
         # Small records, which may be cut anywhere as nothing passes them.
         self._urgent = bytearray()
+        self._waiting: deque[bytes] = deque()
         self._frames: deque[Frame] = deque()
         # How much of the first frame's payload has been taken; None before its header has.
         self._offset: int | None = None
         self.frame_bytes = 0
 
     def __len__(self) -> int:
-        """About how many bytes wait."""
-        return len(self._urgent) + self.frame_bytes
+        """About how many bytes are due."""
+        return len(self._urgent) + self.frame_bytes or len(self._waiting and self._waiting[0])
 
     def add_heartbeat(self) -> None:
         self._urgent += _prefix(Record.CONTROL, 0)
@@ -95,10 +99,11 @@ class Outbox:
         """Its checksum has another seed, so that no damaged message passes for one."""
         self._urgent += _sealed(Record.CONTROL, control, self._seed ^ 1)
 
-    def add_message(self, message: bytes) -> None:
+    def add_message(self, message: bytes, can_wait: bool = False) -> None:
         if len(message) > MAX_MESSAGE_BYTES:
             raise ValueError(f"a message of {len(message)} bytes is over {MAX_MESSAGE_BYTES}")
-        self._urgent += _sealed(Record.MESSAGE, message, self._seed)
+        record = _sealed(Record.MESSAGE, message, self._seed)
+        (self._waiting.append if can_wait else self._urgent.extend)(record)
 
     def add_frame(self, frame: Frame) -> None:
         self._frames.append(frame)
@@ -125,6 +130,8 @@ class Outbox:
     def take(self, limit: int) -> list[bytes | memoryview]:
         """The next pieces of the stream: at most `limit` bytes, or else a single header."""
         pieces: list[bytes | memoryview] = []
+        if self._waiting and not (self._urgent or self._frames):
+            self._urgent += self._waiting.popleft()
         if self._urgent:
             pieces.append(bytes(self._urgent[:limit]))
             del self._urgent[:limit]
@@ -133,6 +140,9 @@ class Outbox:
             if pieces and limit < _FRAME_OVERHEAD:
                 break
             limit -= self._take_from_first_frame(limit, pieces)
+            if self._waiting and self._offset is None:
+                self._urgent += self._waiting.popleft()
+                break
         return pieces
 
     def _take_from_first_frame(self, limit: int, pieces: list[bytes | memoryview]) -> int:

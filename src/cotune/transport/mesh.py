@@ -112,9 +112,9 @@ class Link:
         self._used.add(self)
         return self._events.place(stamp, label, size)
 
-    def send_message(self, message: bytes) -> None:
+    def send_message(self, message: bytes, can_wait: bool = False) -> None:
         if self.connection:
-            self._outbox.add_message(message)
+            self._outbox.add_message(message, can_wait and bool(self.pacer))
             self.connection.flush()
 
     def send_frame(self, frame: Frame) -> None:

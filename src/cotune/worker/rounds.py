@@ -493,9 +493,9 @@ class Rounds:
                     self._redo(item)
 
     def _send(self, peers: Sequence[int], message: TreeMessage) -> None:
-        data = _encode(message)
+        data, can_wait = _encode(message), isinstance(message, OwnPart) and message.can_wait
         for peer in peers:
-            self.exchange.send(peer, data)
+            self.exchange.send(peer, data, can_wait)
 
     def hold_back(self, is_so: bool) -> None:
         """The round cannot end, and a new generation may be using the grant."""

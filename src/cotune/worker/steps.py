@@ -338,7 +338,9 @@ class Generation:
             if isinstance(self._trainer, HasOwnPart):
                 # The recipe of a thousand parameter groups would not fit in a message otherwise.
                 content = zlib.compress(await shards.own_part(), 1)
-                self._rounds.hand_up(OwnPart(generation, step, rank, content), rank)
+                can_wait = not (self.finished or verdict.orders.last)
+                part = OwnPart(generation, step, rank, content, can_wait=can_wait)
+                self._rounds.hand_up(part, rank)
         if verdict.orders.copy and not self.finished:
             await self._opening.copy(self._plan)
 

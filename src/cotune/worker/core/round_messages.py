@@ -194,6 +194,8 @@ class OwnPart(Message, frozen=True):
     rank: int
     content: bytes
     backup: bool = False
+    # The job trains on. A wide pod's parts would otherwise hold up its votes for a long time.
+    can_wait: bool = False
 
 
 class Note(Message, frozen=True):
