@@ -13,7 +13,7 @@ from itertools import groupby
 from multiprocessing import get_context
 from pathlib import Path
 
-from rigs.table.plans import KINDS, cells
+from rigs.table.plans import KINDS, WAYS, cells
 from rigs.table.running import run_group
 
 
@@ -24,7 +24,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=4, help="cells that run at a time")
     parser.add_argument("--keep", type=Path, help="a new folder, for the workers' logs and files")
     given = parser.parse_args()
-    every = (it for seed in given.seeds for it in cells(seed, (*KINDS, "mirror")))
+    every = (it for seed in given.seeds for it in cells(seed, KINDS + WAYS))
     chosen = [it for it in every if re.search(given.only, str(it))]
     # Those with the same stock twin run in one process.
     groups = [[*each] for _, each in groupby(sorted(chosen), lambda cell: cell[:2])]

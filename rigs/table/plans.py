@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import groupby, product
 from operator import attrgetter
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from rigs.table.recipes import RECIPES
 
 INTERFACES = "session", "job", "accelerate", "transformers", "lightning"
 KINDS = "signal", "interrupt", "abort", "extend", "resize", "rebatch", "mixed"
+WAYS = "mirror", "twin"
 
 
 class Size(NamedTuple):
@@ -50,8 +52,9 @@ class Launch:
     epochs: int = 0
     steps: int = 0
     is_stock: bool = False
-    # The seed of the steps that it mirrors, if any.
+    # The seed of the steps that it mirrors, if any; and whether it does so by twins.
     mirrors: int | None = None
+    way: str = "mirror"
 
     @property
     def is_signalled(self):
@@ -62,7 +65,7 @@ class Launch:
 
     def options(self, recipe, **schedulers):
         shared = recipe.shared | {name: it for name, it in schedulers.items() if it}
-        pin = {} if self.mirrors is None else {"pin": (32, self.size.accumulation, "mirror")}
+        pin = {} if self.mirrors is None else {"pin": (32, self.size.accumulation, self.way)}
         return _EXACT | pin | {"shared": shared, "state": recipe.state, **recipe.options}
 
 
@@ -89,7 +92,7 @@ class Cell(NamedTuple):
             return f"it has no twin at another size, as {recipe.depends_on_size}"
         if self.kind == "mirror" and (why := recipe.unlike_if_mirrored):
             return f"no stock run is a mirrored one's twin, as {why}"
-        if self.kind == "mirror" and self.interface == "lightning" and recipe.has("sampler"):
+        if self.kind in WAYS and self.interface == "lightning" and recipe.has("sampler"):
             return "it may not mirror, as Lightning splits a script's own sampler"
         if self.kind == "rebatch" and (recipe.has("after_step") or recipe.saves_every):
             return "it has no twin at another batch, as it acts once for each step"
@@ -131,14 +134,15 @@ class Cell(NamedTuple):
                 visit = draw.randrange(2, STEPS - 2, 2) * USUAL.accumulation + 1
                 first = Launch((Fault("signal", "pass", visit),))
                 return [first, Launch(size=draw.choice(_OTHER_BATCH))]
-            case "mirror":
+            case "mirror" | "twin":
                 sizes = [USUAL] * (self.recipe.shares_update is False)
                 size = draw.choice(sizes + [Size(4, 1, 2)] * (not self.recipe.depends_on_size))
                 faults = (
                     (self._signal(draw, epochs=EPOCHS - 1),),
                     _aborts(draw, STEPS // EPOCHS - 1, 1),
                 )
-                return [Launch(it, size, mirrors=draw.getrandbits(16)) for it in faults]
+                launch = partial(Launch, size=size, way=self.kind)
+                return [launch(it, mirrors=draw.getrandbits(16)) for it in faults]
             case "mixed":
                 first = Launch(_aborts(draw, STEPS // EPOCHS, 1), epochs=1)
                 last = self._signal(draw, draw.choice(["signal", "interrupt"]), EPOCHS - 1)

@@ -16,6 +16,7 @@ import torch
 from cotune.torch.sharding import update
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.steering import Steering
+from cotune.worker.kinds.twinning import Twinning
 from rigs.table.recipes import RECIPES
 
 # Only a launch that is broken waits for so long.
@@ -43,6 +44,7 @@ def work(row, interface, launch, folder, files):
         probe.share_small_updates()
     if launch.mirrors is not None:
         switch_at_random(launch.mirrors)
+        probe.note_predictions()
     probe.recipe = recipe = recipe(probe, launch.size, files)
     import_module(f"rigs.table.drivers.{interface}").train(recipe, launch)
     torch.save(recipe.final(), folder / f"{rank}.pt")
@@ -70,6 +72,8 @@ class Probe:
 
     def hear(self, rows, is_training):
         """Of a forward pass."""
+        if getattr(getattr(self.find_job(), "step", None), "is_twin", False):
+            return None
         was_evaluating, self._evaluates = self._evaluates, not is_training
         if is_training:
             if (step := getattr(self.find_job(), "step", None)) is not self._step:
@@ -128,6 +132,16 @@ class Probe:
         signal.raise_signal(signal.SIGHUP)
         _wait(lambda: self._step.is_aborted)
         self.note(fault="abort")
+
+    def note_predictions(self):
+        stock = Twinning._check
+
+        def check(*given):
+            miss = stock(*given)
+            self.note(**{"miss": miss} if miss else {"replica": True})
+            return miss
+
+        Twinning._check = check
 
     def share_small_updates(self):
         """A model of the true least size would make each cell ten times as dear."""

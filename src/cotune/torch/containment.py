@@ -21,10 +21,9 @@ from typing import Any
 
 import torch
 
-# The exit code of a copy that could not be contained. It has then run nothing.
-UNCONTAINED = 77
 _OMP_PAUSE_SOFT = 1
-_PR_SET_PDEATHSIG, _PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _SECCOMP_MODE_FILTER = 1, 22, 38, 2
+_PR_SET_PDEATHSIG, _PR_SET_NO_NEW_PRIVS = 1, 38
+_PRCTL, _SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS = 157, 317, 1, 1
 _MAP_FIXED = 0x10
 # Shared memory of up to this size may well be a progress bar's lock, so the copy gets its own.
 _SMALL_BYTES = 1 << 16
@@ -56,21 +55,33 @@ def is_possible() -> bool:
 def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
     """As `os.fork`. The copy keeps these descriptors, and the shared mappings that begin there.
 
-    It dies with the calling thread, and must end by `os._exit`.
+    It dies with the calling thread, and must end by `os._exit`. If it cannot be contained, it ends
+    before this returns.
     """
     if not is_possible():
         raise OSError("a copy of the process can be contained only under Linux on x86-64")
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
     pause = getattr(_libc, "omp_pause_resource_all", None)
     has_paused, parent = pause and pause(_OMP_PAUSE_SOFT) == 0, os.getpid()
-    if copy := os.fork():
-        return copy
+    # No handler of the script's may run in a copy that is not contained yet.
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    try:
+        if not (copy := os.fork()):
+            _contain(parent, descriptors, addresses)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+    if not (copy or has_paused):
+        torch.set_num_threads(1)
+    return copy
+
+
+def _contain(parent: int, descriptors: Collection[int], addresses: Collection[int]) -> None:
     try:
         gc.freeze()  # No finalizer of the original's garbage is to run.
         for number in signal.valid_signals():
             if callable(signal.getsignal(number)):
                 signal.signal(number, signal.SIG_DFL)
-        _control(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        _call(_PRCTL, _PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() != parent:
             raise ProcessLookupError
         with suppress(OSError):  # If memory runs out, the copy is the one to go.
@@ -81,11 +92,8 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
         _filter_system_calls()
         sys.dont_write_bytecode = True
         sys.addaudithook(_refuse_pipes)
-        if not has_paused:
-            torch.set_num_threads(1)
     except BaseException:
-        os._exit(UNCONTAINED)
-    return 0
+        os._exit(1)
 
 
 def _detach_files(kept: Collection[int]) -> None:
@@ -132,8 +140,8 @@ def _filter_system_calls() -> None:
     code = b"".join(struct.pack("HBBI", *it) for it in _filter())
     held = ctypes.create_string_buffer(code)
     program = ctypes.create_string_buffer(struct.pack("HP", len(code) // 8, ctypes.addressof(held)))
-    _control(_PR_SET_NO_NEW_PRIVS, 1)
-    _control(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER, ctypes.addressof(program))
+    _call(_PRCTL, _PR_SET_NO_NEW_PRIVS, 1)
+    _call(_SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS, ctypes.addressof(program))
 
 
 def _filter() -> Iterator[tuple[int, int, int, int]]:
@@ -156,6 +164,6 @@ def _filter() -> Iterator[tuple[int, int, int, int]]:
     yield _REFUSE
 
 
-def _control(option: int, first: int, second: int = 0) -> None:
-    if _libc.prctl(option, *map(ctypes.c_ulong, (first, second, 0, 0))):
+def _call(number: int, *arguments: int) -> None:
+    if _libc.syscall(*map(ctypes.c_ulong, (number, *arguments, 0, 0, 0))):
         raise OSError

@@ -57,8 +57,9 @@ class Process:
     def __init__(self, weights: Weights, values: int) -> None:
         self.gradient: Floats = np.frombuffer(mmap.mmap(-1, 4 * values), np.float32)
         workers, copys = socket.socketpair()
-        pid = containment.fork([copys.fileno()], [weights.address, self.gradient.ctypes.data])
-        self.is_copy = not pid
+        copys.setblocking(True)
+        self._pid = containment.fork([copys.fileno()], [weights.address, self.gradient.ctypes.data])
+        self.is_copy = not self._pid
         self._socket, other = (copys, workers) if self.is_copy else (workers, copys)
         other.close()
         if self.is_copy:  # It may make no call that is only for sockets.
@@ -66,11 +67,6 @@ class Process:
             return
         self._socket.settimeout(_MESSAGE_S)
         self._reader = self._socket.makefile("rb")
-        try:  # A script may reap any child, whose number another process can then get.
-            self._handle = os.pidfd_open(pid)
-        except OSError:
-            self._close()  # At which the copy ends.
-            raise
 
     def send(self, message: object) -> None:
         """Raises `OSError` if the other side has ended, or hangs."""
@@ -96,17 +92,15 @@ class Process:
             loop.remove_reader(number)
 
     def kill(self) -> None:
-        with suppress(ProcessLookupError):
-            signal.pidfd_send_signal(self._handle, signal.SIGKILL)
-        self._close()
-        # Giving its memory back takes about as long as a step.
-        Thread(target=self._reap, name="cotune-twin", daemon=True).start()
-
-    def _close(self) -> None:
         self._reader.close()
         self._socket.close()
+        # A script may have reaped it, and another process may then have its number.
+        with suppress(ChildProcessError, ProcessLookupError):
+            if not os.waitpid(self._pid, os.WNOHANG)[0]:
+                os.kill(self._pid, signal.SIGKILL)
+                # Giving its memory back takes about as long as a step.
+                Thread(target=self._reap, name="cotune-twin", daemon=True).start()
 
     def _reap(self) -> None:
-        with suppress(OSError):
-            os.waitid(os.P_PIDFD, self._handle, os.WEXITED)
-        os.close(self._handle)
+        with suppress(ChildProcessError):
+            os.waitpid(self._pid, 0)

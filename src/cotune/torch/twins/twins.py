@@ -67,28 +67,18 @@ class Twins:
         `moving` are the untrained weights that training changes.
         """
         learner, progress = self._learner, self._learner.state.progress
-        ranks = learner.assignment.predicts
         # Much of what a script changes between steps, it changes once an epoch.
-        course = progress.epoch, ranks, len(moving)
+        course = progress.epoch, learner.assignment.predicts, len(moving)
         if self.has_missed or self._due != (progress.step, course):
             self.close()
         self._due, self._before = (progress.step + 1, course), learner.batches.states()
         self._began_at, self.trouble, buffers = time.monotonic(), "", learner.buffers.present()
-        for rank in ranks:
-            if rank in self._forked and not self._is_ready(self._forked[rank]):
-                self._drop(rank)
-            if rank not in self._forked and self._has_memory():
-                self._weights = self._weights or Weights([*learner.gradients.parameters, *moving])
-                try:
-                    process = Process(self._weights, len(learner.gradients.local))
-                except OSError as error:
-                    self.trouble = f"no twin could be forked: {error}"
-                    break
-                if process.is_copy:
-                    return Twin(learner, rank, process, self._weights)
-                self._forked[rank] = _Forked(process, buffers)
-        if self._weights:
-            self._weights.publish()
+        try:
+            if twin := self._fork(moving, buffers):
+                return twin
+        except Exception as error:  # As for a kind of tensor that cannot be copied.
+            self.close()
+            self.trouble = f"no twin could be forked: {error}"
         scaler = learner.loss_scale.scaler.state_dict() if learner.loss_scale.scaler else {}
         assignment = msgspec.structs.replace(learner.assignment, spec=None)
         self._order = Order(setting, assignment, progress, scaler, buffers, {})
@@ -135,6 +125,21 @@ class Twins:
             self._drop(rank)
         self._weights = self._due = None
         self._told, self.has_missed = {}, False
+
+    def _fork(self, moving: Sequence[Tensor], buffers: Mapping[str, Value]) -> Twin | None:
+        """Any that are lacking, and gives all the step's weights."""
+        gradients = self._learner.gradients
+        for rank in self._learner.assignment.predicts:
+            if rank in self._forked and not self._is_ready(self._forked[rank]):
+                self._drop(rank)
+            if rank not in self._forked and self._has_memory():
+                self._weights = self._weights or Weights([*gradients.parameters, *moving])
+                if (process := Process(self._weights, len(gradients.local))).is_copy:
+                    return Twin(self._learner, rank, process, self._weights)
+                self._forked[rank] = _Forked(process, buffers)
+        if self._weights:
+            self._weights.publish()
+        return None
 
     def _is_ready(self, twin: _Forked) -> bool:
         """One that has failed since its last answer can still be replaced."""
