@@ -26,8 +26,8 @@ from cotune.torch.twins.twin import Answer, Order, Twin
 # A twin is given up after this many seconds, and this many times its worker's own passes.
 _PATIENCE_S, _PATIENCE = 3.0, 8
 _NO_MEMORY = "the machine has too little memory for a twin"
-_ENDED = "a twin ended in its pass, as at an error, a `break` or a write to a file"
-_HUNG = "a twin hung in its pass, as it would in a collective or waiting for another thread"
+_ENDED = "a twin ended, as at an error, a `break` or a write to a file, or for want of seccomp"
+_HUNG = "a twin hung in its pass, as it would if that waits for another thread or process"
 # A rank's hint if it has no micro-batch. Any other holds the states that its twins lack.
 _IDLE = b"\0"
 _decode = msgspec.msgpack.Decoder(States).decode

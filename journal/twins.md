@@ -1,0 +1,78 @@
+# Twins: no gradient on the spine, with no option
+
+**Problem.** With no option the headline fleet took 10.3 times its compute, and with `mirror=True` 2.2. Mirroring runs other ranks' micro-batches through the script's own loop, and
+[16 of 23 scripts went wrong](breaking-the-mirror.md) when that was the default. No hash sees a pass's side effects, and no reading of a script can be complete.
+
+**Decision.** The script's step stays an ordinary sum. Another rank's gradient is *predicted* by a fork of the worker, and is used only if its hash is that of the rank's own. That is a
+lossless codec with side information, so nothing has to be known about the script. [twinned-rounds.md](twinned-rounds.md) has the round.
+
+Being right rests on two things alone: the hash, and that the kernel keeps the fork from changing anything outside it. All else here only makes a prediction likelier to hold.
+
+## Which process
+
+| option | result |
+| --- | --- |
+| the worker itself | That is `mirror=True`. It needs its owner's word. |
+| a fork for each step | [It took 2 to 3.2 times as long](mirrored-passes.md#replicas-in-a-forked-child) as both passes in one process. |
+| one lasting fork for all other ranks | Not built. It would need a view of buffers, attributes and generators for each rank, as mirroring has. |
+| **a lasting fork for each other rank** | Chosen. It makes as many passes as the rank does, so even a script's count of its passes stays right in it. Four pods take three twins a worker. |
+
+The fork is made inside the loop over a step's micro-batches, and that loop never ends in it. If the script leaves the loop, the iterator is closed, and the process exits there.
+Under Accelerate the update is inside the script's loop, so to a twin `sync_gradients` is false after every backward pass.
+
+What the script changes between steps goes stale in a twin. Most such changes come once an epoch, so each epoch has new twins. That also spares them the opening of an epoch. So does each miss, and
+a twin that has outgrown its worker by half, as when the script empties a list between steps.
+
+## Random numbers
+
+| option | result |
+| --- | --- |
+| seed each pass by its place, as mirroring does | Not built. The script's own draws would depend on the kind of step. One that seeds all ranks alike before a pass would train otherwise, with equal hashes. |
+| a copy of the rank's generators | One draw between steps broke it for good, in the first trial of mirroring. An evaluation's loader makes such a draw. |
+| **that copy, and a hint when it is out of date** | Chosen. |
+
+A rank knows what its twins hold: the states that its last passes left. If a generator that this step drew from began elsewhere, its state goes with the hash. That is 5 kB for PyTorch's.
+A loader's processes count as more generators, and a twin loads each batch as its process would have.
+
+A twin that has begun must then do its passes again, which would put a script's counts out by one. So it waits for the hint whenever one is likely: if it is new, if the last step had one, or
+if its own worker has drawn between steps. A script that draws between all steps has its two passes in turn, with the trip between them.
+
+So on two workers a twinned run equals a summed one to the bit, with dropout, whichever steps it twins.
+
+## Containment
+
+| what could leave the process | what stops it |
+| --- | --- |
+| inherited descriptors | A file that is only read is opened again at its position. All others lead to `/dev/null`, so a pass may print and log. |
+| shared mappings | They are read-only. Small ones in `/dev` are copied instead, as a progress bar takes a lock in one. |
+| system calls | A seccomp allow-list: no opening to write, no socket, signal, lock or process. It is for x86-64 only, as nothing else could be tried. |
+| a named pipe, which is read like a file | An audit hook. Native code that opens one is not stopped. |
+| the script's signal handlers | All signals are blocked over the fork, and the handlers are then reset. |
+| memory | No twin is forked unless every worker of the machine, and of each cgroup, could have one. The kernel ends a twin first. |
+
+The trial of other batch sizes had only the first two and an audit hook, and now shares all of this. Hooks of `os.register_at_fork` run before it, as in a loader's process.
+A collective would hang in a twin, and trainers make some only to log. So there it returns at once.
+
+## What it costs
+
+TIMES
+
+## Why `mirror=True` stays under the trainers
+
+Their replicas take about 190 lines, which twins could replace only at a loss. A mirroring lead runs ahead, and so trains on while the spine is down. It also serves FSDP2, and a machine with no
+memory to spare. And a Hugging Face pass with a backward of its own needs all ranks' numbers of labels, which a twin cannot ask for.
+
+## What still misses
+
+The tests have a script of each kind, and all end with the weights and counts of a summed run.
+
+- A loss that depends on the rank, on `enumerate(step)`, on an unknown generator, or on the script's own count of steps.
+- A state that differs by rank and outlasts an epoch, such as a hidden state in an attribute. A new twin has its worker's.
+- A pass that opens a file to write.
+
+A validation in the middle of a step misses too, if the passes draw.
+
+## Wrong guesses
+
+- A sampler's generator was hinted like any other. It draws as its epoch ends, so each last step's passes were made twice, and a loss that used Accelerate's batch number missed.
+- Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.
