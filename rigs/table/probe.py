@@ -138,7 +138,8 @@ class Probe:
 
         def check(*given):
             miss = stock(*given)
-            self.note(**{"miss": miss} if miss else {"replica": True})
+            # No twin has another rank's `state`, so such a recipe is to train right through misses.
+            self.note(**{"miss": miss} if miss and not self.recipe.state else {"replica": True})
             return miss
 
         Twinning._check = check

@@ -68,7 +68,7 @@ class WarmsUpByItsPasses(Script):
 
 
 class WarmsUpByItsSteps(Script):
-    misses = None
+    misses = 2
 
     def factor(self, number, step):
         return min(1.0, (1 + self.seen["steps"]) / 20)
@@ -101,7 +101,7 @@ class ChangesOnce(Script):
 
 
 class Enumerates(Script):
-    misses = None
+    misses = 2
 
     def factor(self, number, step):
         return 2.0 if number == 0 else 1.0
@@ -340,8 +340,8 @@ def test_a_twinned_run_is_a_summed_one(outcomes, kind):
         assert (twinned == summed).all() and seen == saw
         if kind.misses is None:
             assert "missed" in steps
-        else:  # A miss may be heard of in two steps.
-            assert all(steps[:-1]) and steps.count("missed") <= 2 * kind.misses
+        else:
+            assert all(steps[:-1]) and steps.count("missed") == kind.misses
 
 
 @pytest.mark.parametrize(("workers", "pod_size"), [(4, 2), (3, 1), (3, 2)])

@@ -489,6 +489,8 @@ class Session(Generic[Batch]):
             raise InputError(f"no pod of this job can rest: {why}")
         limits = replace(self._limits, can_mirror=not why, has_group=is_even)
         limits = self._limits = replace(limits, can_twin=self._suits_twins())
+        if self._spec.default.kind.predicts and self.workers > 1 and not limits.can_twin:
+            raise InputError(f"the job can have no twins: {why or 'see docs/mirroring.md'}")
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
         self._spec = decide_terms(spec, limits)

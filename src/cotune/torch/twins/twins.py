@@ -25,6 +25,8 @@ from cotune.torch.twins.twin import Answer, Order, Twin
 
 # A twin is given up after this many seconds, and this many times its worker's own passes.
 _PATIENCE_S, _PATIENCE = 3.0, 8
+# Twins that go stale twice within so many steps are forked for each step, for at least so many.
+_STALE_WITHIN, _FRESH_STEPS = 12, 256
 _NO_MEMORY = "the machine has too little memory for a twin"
 _ENDED = "a twin ended, as at an error, a `break` or a write to a file, or for want of seccomp"
 _HUNG = "a twin hung in its pass, as it would if that waits for another thread or process"
@@ -52,6 +54,8 @@ class Twins:
         # The twins serve only the step that this describes.
         self._due: object = None
         self._order: Order | None = None
+        # Steps: of the last fork, of the last miss by an older twin, and from which twins may last.
+        self._forked_at, self._stale_at, self._lasting_from = 0, -_STALE_WITHIN, 0
         # By rank, its generators before its next passes; and this rank's, as others hold them.
         self._theirs: dict[int, States] = {}
         self._told: States = {}
@@ -69,6 +73,10 @@ class Twins:
         learner, progress = self._learner, self._learner.state.progress
         # Much of what a script changes between steps, it changes once an epoch.
         course = progress.epoch, learner.assignment.predicts, len(moving)
+        if self.has_missed and progress.step > self._forked_at + 1:
+            if progress.step < self._stale_at + _STALE_WITHIN:
+                self._lasting_from = progress.step + max(_FRESH_STEPS, progress.step)
+            self._stale_at = progress.step
         if self.has_missed or self._due != (progress.step, course):
             self.close()
         self._due, self._before = (progress.step + 1, course), learner.batches.states()
@@ -124,19 +132,20 @@ class Twins:
         for rank in [*self._forked]:
             self._drop(rank)
         self._weights = self._due = None
-        self._told, self.has_missed = {}, False
+        self._told, self._had_hints, self.has_missed = {}, True, False
 
     def _fork(self, moving: Sequence[Tensor], buffers: Mapping[str, Value]) -> Twin | None:
         """Any that are lacking, and gives all the step's weights."""
-        gradients = self._learner.gradients
+        gradients, step = self._learner.gradients, self._learner.state.progress.step
         for rank in self._learner.assignment.predicts:
-            if rank in self._forked and not self._is_ready(self._forked[rank]):
+            twin = self._forked.get(rank)
+            if twin and (step < self._lasting_from or not self._is_ready(twin)):
                 self._drop(rank)
             if rank not in self._forked and self._has_memory():
                 self._weights = self._weights or Weights([*gradients.parameters, *moving])
                 if (process := Process(self._weights, len(gradients.local))).is_copy:
                     return Twin(self._learner, rank, process, self._weights)
-                self._forked[rank] = _Forked(process, buffers)
+                self._forked[rank], self._forked_at = _Forked(process, buffers), step
         if self._weights:
             self._weights.publish()
         return None
@@ -160,7 +169,7 @@ class Twins:
         has_drawn = any(self._told.get(n, it) != it for n, it in (self._before or {}).items())
         self._had_hints |= has_drawn
         if not self._had_hints:
-            self._start(most, among=[rank for rank, it in self._forked.items() if not it.is_new])
+            self._start(most, among=[*self._forked])
 
     def _start(self, most: int, among: Sequence[int]) -> None:
         """Those of the first so many that are not at work yet."""
