@@ -23,6 +23,9 @@ Under Accelerate the update is inside the script's loop, so to a twin `sync_grad
 What the script changes between steps goes stale in a twin. Most such changes come once an epoch, so each epoch has new twins. That also spares them the opening of an epoch. So does each miss, and
 a twin that has outgrown its worker by half, as when the script empties a list between steps.
 
+Other state changes in every step: a count of steps, a temperature, an average of the weights. Sending what the script has registered would serve only some of those. So twins that go stale twice
+in twelve steps are forked for each step, for 256 steps or as many as the job has taken. The tuner then weighs that time against a sum's.
+
 ## Random numbers
 
 | option | result |
@@ -66,7 +69,7 @@ memory to spare. And a Hugging Face pass with a backward of its own needs all ra
 
 The tests have a script of each kind, and all end with the weights and counts of a summed run.
 
-- A loss that depends on the rank, on `enumerate(step)`, on an unknown generator, or on the script's own count of steps.
+- A loss that depends on the rank, or on an unknown generator.
 - A state that differs by rank and outlasts an epoch, such as a hidden state in an attribute. A new twin has its worker's.
 - A pass that opens a file to write.
 
