@@ -193,7 +193,7 @@ def launch(options, contender, store, port):
 
 
 def measure_speeds(options, store):
-    """Bytes a second: of each core's memory, to a host of this pod, and sealed over the spine."""
+    """Bytes a second, at best: of a core's memory, to a host of this pod, and over the spine."""
     hosts, place, port = options.hosts, options.place, options.port - 1
 
     def mean_of_hosts(name, own):
@@ -207,11 +207,12 @@ def measure_speeds(options, store):
     each = len(hosts) // options.pods
     peers = {"pod": place - place % each + (place + 1) % each, "spine": (place + each) % len(hosts)}
     for link, peer in peers.items():
-        if peer != place:
-            mean_of_hosts(f"before {link}", 0)
-            speed, of_core = limits.link_speed(hosts[peer], port, link == "spine")
-            speeds[link] = mean_of_hosts(link, speed) * (each if link == "spine" else 1)
-            speeds[f"{link} core"] = mean_of_hosts(f"{link} core", of_core)
+        for connections in sorted({1, 2, 4, cores}) if peer != place else ():
+            mean_of_hosts(f"before {link} {connections}", 0)
+            speed, of_core = limits.link_speed(hosts[peer], port, link == "spine", connections)
+            found = {link: speed * (each if link == "spine" else 1), f"{link} core": of_core}
+            for name, own in found.items():
+                speeds[name] = max(speeds.get(name, 0), mean_of_hosts(f"{name} {connections}", own))
     return speeds
 
 

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from large_step_timeline import core_times
 
 from cotune.codecs.kernels import add_up
+from cotune.transport import tcp
 
 # By kind of step, for each value: the bytes that must pass through memory on every worker, and once
 # on each machine; and the bits in which a pod's machines add it up.
@@ -23,7 +24,7 @@ KINDS = {
 }
 # The entropy of a Gaussian value in bfloat16.
 PACKED_BITS = 10.5
-PROBE_S, BLOCK_BYTES, TAG_BYTES, NONCE = 3, 1 << 20, 16, bytes(12)
+PROBE_S, BLOCK_BYTES, TAG_BYTES, NONCE = 2, 1 << 20, 16, bytes(12)
 
 
 def rooflines(values, kind, bits, speeds, workers, machine_size, pods, hosts):
@@ -73,26 +74,29 @@ def serve_probes(host, port):
     Thread(target=accept, args=(socket.create_server((host, port)),), daemon=True).start()
 
 
-def link_speed(host, port, is_sealed):
-    """Bytes that TCP carries there on a connection for each core: in a second, and in a second of
-    one core's time. Run it both ways at once.
+def link_speed(host, port, is_sealed, connections):
+    """Bytes that TCP carries there: in a second, and in a second of one core's time.
+
+    Run it both ways at once. A connection that stalls at its end does not count against it.
     """
 
     def send(plain):
         sent, block, cipher = 0, bytearray(BLOCK_BYTES + TAG_BYTES), AESGCM(bytes(32))
         with socket.create_connection((host, port)) as connection:
+            tcp.tune(connection)
             connection.sendall(bytes([is_sealed]))
             while time.monotonic() < began + PROBE_S:
                 if is_sealed:
                     cipher.encrypt_into(NONCE, plain, None, block)
                 connection.sendall(block)
                 sent += len(block)
+            speed = (sent - tcp.unacknowledged(connection)) / (time.monotonic() - began)
             connection.shutdown(socket.SHUT_WR)
             connection.recv(1)
-        return sent
+        return speed, sent
 
     cores, began, before = len(os.sched_getaffinity(0)), time.monotonic(), core_times()
-    with ThreadPoolExecutor(cores) as pool:
-        sent = sum(pool.map(send, [os.urandom(BLOCK_BYTES)] * cores))
+    with ThreadPoolExecutor(connections) as pool:
+        speed, sent = np.sum([*pool.map(send, [os.urandom(BLOCK_BYTES)] * connections)], axis=0)
     busy_s = cores * (core_times()["busy_s"] - before["busy_s"])
-    return sent / (time.monotonic() - began), sent / busy_s
+    return speed, sent / busy_s

@@ -73,4 +73,17 @@ def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
         assert all(rank in peers[peer] for peer in peers[rank])
         assert plan.share(rank) or all(pod_of[peer] == pod_of[rank] for peer in peers[rank])
     for pod in plan.pods.values():
-        assert sum(plan.share(rank) or 0 for rank in pod.ranks) == 1
+        assert sum(plan.share(rank) or 0 for rank in pod.ranks) == pytest.approx(1, abs=1e-12)
+
+
+@pytest.mark.parametrize("machines", [(1, 1), (2, 2), (3, 3, 3), (16, 16), (2, 1)])
+def test_a_chunk_crosses_from_its_owners_machine_and_gateways_carry_as_many(machines):
+    pod_of = [pod for pod, count in enumerate(machines) for _ in range(8 * count)]
+    plan = Plan(pod_of, LARGE, machine_of=[rank // 8 for rank in range(len(pod_of))])
+    for number, pod in plan.pods.items():
+        owners = {chunk: pod.owner(chunk) for chunk in range(2 * len(pod.ranks))}
+        gateways = {chunk: plan.gateway(owner, chunk) for chunk, owner in owners.items()}
+        assert all(gateways[chunk] in pod.machine(owner) for chunk, owner in owners.items())
+        carried = Counter(gateways.values())
+        assert {*carried} == {*plan.gateways(number)} and len({*carried.values()}) == 1
+        assert plan.gateways(number)[0] == pod.head

@@ -15,11 +15,11 @@ from msgspec import Struct
 from cotune.codecs.chunks import LEAST_ADDED
 from cotune.codecs.streaming import layout, piece_bytes, tiles
 from cotune.collective.core.plan import (
-    BYTES_PER_GATEWAY,
-    MAX_GATEWAYS,
     MAX_GROUP,
+    USUAL_GATEWAYS,
     Plan,
     Pod,
+    gateway_count,
     spine_bytes,
 )
 from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, Setting, in_pod_bits
@@ -166,7 +166,7 @@ def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> L
     to_children = (members - 1) * in_group + (groups - 1) * owned
     if pod.is_deep:  # In a whole turn of the trees, each worker hears as many as there are others.
         turns, rest = divmod(chunks, pod.lanes * groups)
-        heard = (sum(len(pod.children(it, n)) for n in range(rest)) for it in range(MAX_GATEWAYS))
+        heard = (sum(len(pod.children(it, n)) for n in range(rest)) for it in range(USUAL_GATEWAYS))
         to_children = (turns * (size - 1) + max(heard)) / chunks
     whole = values * in_pod_bits(bits) / 8
 
@@ -175,14 +175,18 @@ def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> L
     owning_s = values * (rung.encode_s + 2 * rung.decode_s) * (pods > 1)
     owning_s += values * rung.encode_s / pods * (pods > 2)
 
-    gateways = min(MAX_GATEWAYS, *sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
+    gateways = gateway_count(VALUE_BYTES * values, sizes, pod.sites)
     crossing = values * stand_in.bits_sent_at(bits) / 8 * 2 * (pods - 1) / pods
     # A gateway hands on what it does not own itself, and its own chunks may take another gateway.
     through_itself = gcd(pod.lanes * groups, gateways) / gateways
     relayed = crossing * (2 / gateways + (1 - 2 * through_itself) / (pod.lanes * groups))
-    if shares_memory:
+    if shares_memory and gateways % groups:
         relayed = crossing / gateways * (2 - 1 / groups)
-    # Gateways are in the first group, which is never the larger.
+    elif shares_memory:  # They carry what their own machine owns, and the first owns most.
+        turns, rest = divmod(chunks, pod.lanes * groups)
+        on_first = turns * pod.lanes + min(rest, pod.lanes)
+        relayed = crossing * ceil(on_first * groups / gateways) / chunks
+    # The first gateway is in the first group, which is never the larger.
     moved = (to_parent + to_children) * whole
     at_gateway = moved - (members - len(pod.groups[0])) * in_group * whole + relayed
     frames = 2 * (to_parent + to_children) + 2 * owned * (pods > 1)
@@ -279,7 +283,7 @@ def stream_cost(
 
     pod, small = Pod(range(max(pod_sizes))), stand_in.gradient_bytes // VALUE_BYTES
     handed_on = sum(len(pod.children(pod.head, shard)) for shard in range(shards)) / shards
-    gateways = min(MAX_GATEWAYS, *pod_sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
+    gateways = gateway_count(VALUE_BYTES * values, pod_sizes, pod.sites)
     on_time = values * on_time_bits / 8
     sealed, moved = on_time * (pods - 1) / gateways, on_time * pods * handed_on
     sockets_s = 2 * sealed / min(hardware.sealed, hardware.sockets) + 2 * moved / hardware.sockets

@@ -65,5 +65,5 @@ def departures(rank: int, duties: Sequence[Duty]) -> list[Label]:
 def _across(
     plan: Plan, rank: int, number: int, owners: tuple[int, ...]
 ) -> tuple[tuple[int, ...], int, int]:
-    turn, gateway = divmod(number, plan.gateways_per_pod)
-    return owners, owners[turn % len(owners)], plan.pod(rank).ranks[gateway]
+    turn, _ = plan.route(number)
+    return owners, owners[turn % len(owners)], plan.gateway(rank, number)

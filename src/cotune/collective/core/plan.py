@@ -4,12 +4,13 @@ A pod's workers form groups of at most 16: those of one machine, which share mem
 that are each alone on theirs. Each chunk of the gradient has its own tree in each pod: one member
 of every group sums the chunk for its group, and one of those, the chunk's owner, sums for the pod
 and runs the codec. Trees rotate from chunk to chunk, which spreads bytes and codec work evenly.
-Only gateways cross the spine; they relay for the owners.
+Only gateways cross the spine. They relay for the owners, each for its own machine's if it can.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property
+from itertools import chain, zip_longest
 from math import ceil
 
 from cotune.codecs.streaming import shard_count
@@ -20,7 +21,8 @@ MAX_GROUP = 16
 MAX_FLAT_GROUPS, DEEP_FAN_IN = 16, 3
 # The same holds with more groups of lone workers than this, and then inside each of them too.
 MAX_FLAT_LONE_GROUPS = 4
-MAX_GATEWAYS = 4
+# A pod has more, if that gives each of its machines as many.
+USUAL_GATEWAYS = 4
 # Smaller gradients get fewer gateways, as a few packets on each of many flows suit TCP badly.
 BYTES_PER_GATEWAY = 8_000_000
 # In a step of one trip a gateway holds up to three times its payload. So that may be this large,
@@ -51,6 +53,16 @@ class Pod:
     @property
     def head(self) -> int:
         return self.ranks[0]
+
+    @property
+    def sites(self) -> int:
+        """The places over which it spreads its gateways. Lone workers gain nothing by that."""
+        return len(self.groups) if self._machines else 1
+
+    def by_site(self) -> tuple[int, ...]:
+        """Its ranks, with the sites taking turns."""
+        turns = zip_longest(*self.groups) if self._machines else [self.ranks]
+        return tuple(rank for rank in chain.from_iterable(turns) if rank is not None)
 
     @property
     def layout(self) -> tuple[tuple[int, int, bool], ...]:
@@ -129,6 +141,13 @@ def _in_groups(ranks: Sequence[int]) -> list[tuple[int, ...]]:
     ]
 
 
+def gateway_count(gradient_bytes: float, sizes: Collection[int], sites: int) -> int:
+    """For each of pods of these `sizes`. The widest has so many `sites`."""
+    wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
+    count = min(wanted, ceil(USUAL_GATEWAYS / sites) * sites, *sizes) if len(sizes) > 1 else 1
+    return count - count % sites or count
+
+
 class Plan:
     """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32.
 
@@ -153,11 +172,17 @@ class Plan:
             pod: Pod([rank for rank in self.ranks if pod_of[rank] == pod], machine_of)
             for pod in sorted({pod_of[rank] for rank in self.ranks})
         }
-        smallest = min(len(pod.ranks) for pod in self.pods.values())
-        wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
-        usual = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
-        self._senders = max(usual, slices)
-        self.gateways_per_pod = min(self._senders, smallest)
+        sizes = [len(pod.ranks) for pod in self.pods.values()]
+        widest = max(self.pods.values(), key=lambda pod: pod.sites)
+        sites = 1 if slices else widest.sites
+        self._shares = max(gateway_count(gradient_bytes, sizes, sites), slices)
+        self.gateways_per_pod = count = min(self._shares, *sizes)
+        self._senders = {
+            number: (pod.ranks if slices else pod.by_site())[: self._shares]
+            for number, pod in self.pods.items()
+        }
+        # The widest pod's sites take turns to own so many chunks.
+        self._sites, self._lanes = 1 if count % sites else sites, widest.lanes
         # Of a streaming pod's weights.
         self.shards = shard_count(gradient_bytes // 4)
 
@@ -166,18 +191,29 @@ class Plan:
 
     def gateways(self, pod: int) -> tuple[int, ...]:
         """The first is the pod's head. A job in one pod has one too, for a store in another."""
-        return self.pods[pod].ranks[: self.gateways_per_pod]
+        return self._senders[pod][: self.gateways_per_pod]
+
+    def route(self, chunk: int) -> tuple[int, int]:
+        """How many earlier chunks its gateway has, and that one's place among each pod's."""
+        turn, lane = divmod(chunk, self._lanes)
+        laps, site = divmod(turn, self._sites)
+        earlier, place = divmod(laps * self._lanes + lane, self.gateways_per_pod // self._sites)
+        return earlier, place * self._sites + site
+
+    def gateway(self, rank: int, chunk: int) -> int:
+        """The one that carries the chunk for the pod of `rank`."""
+        return self._senders[self.pod_of[rank]][self.route(chunk)[1]]
 
     def share(self, rank: int) -> float | None:
         """The part of the job's grant that `rank` may use; None if it stays inside its pod."""
-        return 1 / self._senders if rank in self.pod(rank).ranks[: self._senders] else None
+        return 1 / self._shares if rank in self._senders[self.pod_of[rank]] else None
 
     def counterparts(self, rank: int) -> tuple[int, ...]:
         """The gateways of other pods that `rank` talks to."""
         gateways = self.gateways(self.pod_of[rank])
         if rank not in gateways:
             return ()
-        facing = (pod.ranks[gateways.index(rank)] for pod in self.pods.values())
+        facing = (senders[gateways.index(rank)] for senders in self._senders.values())
         return tuple(other for other in facing if other != rank)
 
     def owners(self, chunk: int) -> tuple[int, ...]:
@@ -199,9 +235,8 @@ class Plan:
     def next_hop(self, rank: int, target: int, chunk: int) -> int:
         if self.pod_of[rank] == self.pod_of[target]:
             return target
-        index = chunk % self.gateways_per_pod
-        gateway = self.pod(rank).ranks[index]
-        return self.pod(target).ranks[index] if rank == gateway else gateway
+        gateway = self.gateway(rank, chunk)
+        return self.gateway(target, chunk) if rank == gateway else gateway
 
     def takers(self, rank: int, origin: int, shard: int) -> tuple[int, ...]:
         """Those to whom `rank` passes what the pod `origin` streams of a shard.
@@ -209,7 +244,7 @@ class Plan:
         Its owner there codes it, a gateway carries it, and in each pod it goes down its tree.
         """
         pod = self.pod(rank)
-        owner, gateway = pod.owner(shard), pod.ranks[shard % self.gateways_per_pod]
+        owner, gateway = pod.owner(shard), self.gateway(rank, shard)
         if len(self.pods) == 1:
             return pod.children(rank, shard)
         below = tuple(child for child in pod.children(rank, shard) if child != gateway)

@@ -112,7 +112,6 @@ class Crossing:
             return False
         if len(self._plan.pods[self._pod].ranks) == 1:  # It adds them in order.
             return False
-        every = self._plan.gateways_per_pod
-        shards = range(parcel.label.chunk % every, self._plan.shards, every)
+        shards = (n for n in range(self._plan.shards) if self._plan.gateway(peer, n) == peer)
         labels = (Label(Kind.ON_TIME, self._pod, 0, shard) for shard in shards)
         return not all((parcel.stamp, label) in self._held for label in labels)
