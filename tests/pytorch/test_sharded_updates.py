@@ -30,7 +30,7 @@ from cotune.torch.sharding import update
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.optimizer import ShardedOptimizer
 from cotune.torch.streaming.streamed import Streamed
-from cotune.torch.tensors.flat import Backup
+from cotune.torch.tensors.flat import Backup, Copy
 from cotune.torch.update import statistics
 from cotune.torch.update.statistics import Statistics
 from cotune.worker.machine import Machine
@@ -555,6 +555,42 @@ def test_a_machine_keeps_its_update_and_its_memory_when_another_loses_a_worker(t
     workers = [launcher.start(rank, outlasts_a_generation, tmp_path) for rank in range(4)]
     try:
         assert [worker.result() for worker in workers[:3]] == [(STEPS, 1), (2, 1), (STEPS, 1)]
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert_no_step_was_lost(tmp_path)
+
+
+def streams_through_a_generation():
+    """Rank 3 is killed in its third update, so the other pod waits with a step that never lands."""
+    update, calls = Streamed.update, Counter()
+
+    def fatal(self, *arguments):
+        if (os.environ["RANK"], self._step) == ("3", 2):
+            time.sleep(0.5)
+            os.kill(os.getpid(), signal.SIGKILL)
+        return update(self, *arguments)
+
+    def count_calls(owner, name):
+        call = getattr(owner, name)
+        setattr(owner, name, lambda *its, **kept: calls.update([name]) or call(*its, **kept))
+
+    Streamed.update, pin = fatal, (8, 3, "on-time")
+    count_calls(MachineGroup, "allocate_copies")
+    count_calls(ShardedOptimizer, "__init__")
+    for name in "read_parameters", "write_parameters":
+        count_calls(Copy, name)
+    count_calls(Backup, "take")
+    assert_like_plain(train(ADAMW, pin)[1], plain(ADAMW), pin)
+    return calls
+
+
+def test_a_streaming_machine_makes_no_copy_as_it_begins_or_when_another_loses_a_worker(tmp_path):
+    launcher = on_one_machine(tmp_path, 4)
+    workers = [launcher.start(rank, streams_through_a_generation) for rank in range(4)]
+    try:
+        once = {"allocate_copies": 2, "__init__": 1}  # As the job starts, and as it streams.
+        assert [worker.result() for worker in workers[:3]][::2] == [once] * 2
     finally:
         for worker in workers:
             worker.kill()

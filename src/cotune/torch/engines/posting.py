@@ -521,6 +521,7 @@ class PostingTrainer(Hooks):
         await self._call(lambda: self.note_order(anew=True))
         updater, digest = self._learner.updater, self._learner.state.digest
         await self._call(lambda: updater.sharding.start(updater.script_steps, digest))
+        await self._call(self.streamed.start)
         return await self._call(self._learner.state.digest)
 
     async def _in_commit(

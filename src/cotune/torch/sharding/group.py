@@ -84,6 +84,14 @@ class MachineGroup:
         """Ends a phase. True if all workers have said so."""
         return self.gather(phase, bytes([is_so])) == [bytes([True])] * self._size
 
+    def takes_over(self, ranks: Sequence[int] = (), place: bytes = b"") -> bool:
+        """Ends a phase. Whether memory that those `ranks` shared before serves again.
+
+        It does if all who could write to it are here, and have the same `place` in it.
+        """
+        place = place if ranks == self.ranks else b""
+        return {*(self.gather("take over", place) or ())} == {place} and bool(place)
+
     def require_equal(self, digest: int) -> None:
         """Later calls fail unless all workers have given the same."""
         self._required = digest
@@ -149,6 +157,11 @@ class MachineGroup:
                 with contextlib.suppress(TimeoutError):
                     return notes.result(_POLL_S)
         return None
+
+
+def places(copies: Iterable[Copy]) -> list[tuple[str, int] | None]:
+    """Where they lie, in words that all of a machine's workers share."""
+    return [it.source and (it.source[0].handle.name, it.source[1]) for it in copies]
 
 
 def _rounded(slices: Iterable[Slice], packing: Packing) -> list[Slice]:

@@ -4,7 +4,7 @@ import inspect
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import nullcontext
-from itertools import groupby
+from itertools import compress, groupby
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -124,6 +124,7 @@ class ShardedOptimizer:
             self._set_gradients(self._views_of(into), gradient, changed)
             self._step_copies(state, shown, into, offsets)
         state.end()
+        self._used = [each.grad is not None for each in self._packing.parameters]
         return True
 
     def _step_natively(
@@ -179,12 +180,12 @@ class ShardedOptimizer:
     def commit(self) -> None:
         assert self._state
         parameters, groups = self._packing.parameters, self.grouping.groups
-        begun = (index for index in self._state.fresh if parameters[index].grad is not None)
+        begun = (index for index in self._state.fresh if self._used[index])
         self._state.commit(self._optimizer.state, begun)
         if (ahead := self._ahead) and self._offsets:
             begun = (n for n in self._offsets.fresh if ahead.moves(groups[n], parameters[n]))
             self._offsets.commit(ahead.state, begun)
-        torch.autograd.graph.increment_version([it for it in parameters if it.grad is not None])
+        torch.autograd.graph.increment_version([*compress(parameters, self._used)])
         self._optimizer._opt_called = True  # type: ignore[attr-defined]  # Or a scheduler warns.
 
     def _step_batch(self, group: int, states: dict[Tensor, dict[str, Tensor]]) -> None:

@@ -12,7 +12,7 @@ from cotune.collective import cores
 from cotune.torch.checkpoint.optimizer_undo import Earlier
 from cotune.torch.sharding.elementwise import is_elementwise
 from cotune.torch.sharding.gradient import SharedGradient
-from cotune.torch.sharding.group import MachineGroup
+from cotune.torch.sharding.group import MachineGroup, places
 from cotune.torch.sharding.optimizer import Grouping, ShardedOptimizer
 from cotune.torch.sharding.written import Written
 from cotune.torch.tensors.flat import Copy
@@ -30,15 +30,15 @@ _COUNT_BYTES = 8
 
 
 class _Left(NamedTuple):
-    """By the last generation's summed steps."""
+    """By the last generation. Only summed steps leave `weights`."""
 
     ranks: tuple[int, ...]
     sharded: ShardedOptimizer
     weights: list[Copy]
 
     def place(self) -> bytes:
-        state, source = self.sharded.place(), self.weights[0].source
-        return repr((state, source[0].handle.name, source[1])).encode() if state and source else b""
+        state = self.sharded.place()
+        return repr((state, places(self.weights))).encode() if state else b""
 
 
 class Sharding:
@@ -56,6 +56,8 @@ class Sharding:
         self._left: _Left | None = None
         # None unless the optimizer's step is sharded.
         self._gradient: SharedGradient | None = None
+        # It has taken a step that its state does not show yet. That outlasts a generation.
+        self._pending: ShardedOptimizer | None = None
         self.end()
 
     def join(self, machine: Machine) -> None:
@@ -64,7 +66,8 @@ class Sharding:
     def start(self, script_steps: bool, digest: Callable[[], int]) -> None:
         """If the `script_steps`, it may write all of `.grad`, so each worker has its own."""
         joined, self._joined, packing = self._joined, None, self._gradients.packing
-        left, self._left = self._left, None
+        left, self._left, self.mapped.shows_shared = self._left, None, False
+        self.take_back()
         if not (joined and len(joined[0].ranks) > 1 and self._can_share()):
             return
         self.group = group = MachineGroup(*joined, packing)
@@ -76,9 +79,7 @@ class Sharding:
                 self._gradient, self.mapped.shows_shared = gradient, True
         if not self._gradient:
             return
-        # The memory serves again if all who could write to it are here, and at the same step of it.
-        place = left.place() if left and left.ranks == group.ranks else b""
-        if {*(group.gather("take over", place) or ())} == {place} and left and place:
+        if group.takes_over(*((left.ranks, left.place()) if left else ())) and left:
             _, self._sharded, self._weights = left
             left.sharded.move_to(group)
         elif group.agree("unmoved", not self.mapped.has_moved):
@@ -105,16 +106,13 @@ class Sharding:
 
     def end(self) -> None:
         """The optimizer's state stays where it is, as no worker writes there before `start`."""
-        if self.group and self._sharded and self._weights:
+        if self.group and self._sharded:
             self._left = _Left(self.group.ranks, self._sharded, self._weights)
         if self.group:
             self.group.leave()
         self._gradients.share(None)
-        self.group, self.mapped.shows_shared = None, False
-        self._gradient, self._sharded, self._weights = None, None, []
+        self.group, self._gradient, self._sharded, self._weights = None, None, None, []
         self._rooms: list[Entries] = []
-        # A step has been taken, which the optimizer's state does not show yet.
-        self.is_pending = False
         # For the hash after a summed step. It is shared out if the update was.
         self.spread: Spread = cores.each
 
@@ -173,13 +171,14 @@ class Sharding:
         has_stepped = can_step and sharded.step(gradient, shown, weights, ahead, matching)
         count = (matching.count if matching else 0).to_bytes(_COUNT_BYTES)
         notes = self.group.gather("step", count + given * has_stepped) or []
-        self.is_pending = has_stepped and {it[_COUNT_BYTES:] for it in notes} == {given}
+        has_stepped = has_stepped and {it[_COUNT_BYTES:] for it in notes} == {given}
+        self._pending = sharded if has_stepped else None
         if matching:
-            counts = [int.from_bytes(it[:_COUNT_BYTES]) for it in notes] * self.is_pending
+            counts = [int.from_bytes(it[:_COUNT_BYTES]) for it in notes] * has_stepped
             matching.take_found(
                 [room[:n] for room, n in zip(rooms, counts, strict=False)], sum(counts)
             )
-        return self.is_pending
+        return has_stepped
 
     def _rooms_for(self, group: MachineGroup, outliers: int) -> list[Entries]:
         """Where each worker lists those of its shard. They take memory only as they are filled."""
@@ -193,10 +192,18 @@ class Sharding:
         if self.group and self._gradient:
             self.group.gather("plan")
 
+    @property
+    def is_pending(self) -> bool:
+        return self._pending is not None
+
     def commit(self) -> None:
-        if self._sharded and self.is_pending:
-            self._sharded.commit()
-        self.is_pending = False
+        if self._pending:
+            self._pending.commit()
+        self._pending = None
+
+    def take_back(self) -> None:
+        """In place of the `commit`."""
+        self._pending = None
 
     def _planned(self, group: MachineGroup, looks_ahead: bool) -> ShardedOptimizer | None:
         """A script may add a hook, or regroup its parameters, at any step."""

@@ -34,7 +34,7 @@ from cotune.torch.streaming.moments import Moments
 from cotune.torch.streaming.norms import Mean, Norms, Summary, summarise
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
-from cotune.torch.tensors.flat import copy_tensors
+from cotune.torch.tensors.flat import Copy, copy_tensors
 from cotune.torch.tensors.hashes import Glimpse, Hashed
 from cotune.torch.tensors.memory import to_array
 from cotune.torch.update.matching import Matching
@@ -89,6 +89,7 @@ class Streamed:
     def reset(self) -> None:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
+        self._sharding.take_back()
         self._weights, self._is_apart, self._counters = None, False, _Counters()
         parameters = self._learner.gradients.parameters
         self._match = Match(*(each.numel() for each in parameters))
@@ -114,12 +115,20 @@ class Streamed:
         has_company = self._learner.assignment.has_company(self._learner.rank)
         return self._learner.begin(setting, halved=has_company, by_tiles=has_company)
 
+    def start(self) -> None:
+        """As a generation starts, once its `Sharding` has."""
+        if (group := self._sharding.group) and self._weights:
+            self._weights.take_over(group)
+        elif group:
+            group.takes_over()
+
     def begin(self) -> bool:
+        self._started(self._sharding.unwritten())
         self._take_writes()
         is_written, self._has_taken_writes, weights = self._has_taken_writes, False, self._started()
         self._average.notice_writes()
         self._frozen_digest = self._frozen.digest()
-        if self._passes_write is not False:
+        if self._passes_write is not False and weights.are_the_models:
             self._unwritten = weights.committed.values.copy()
         weights.use_own()
         self._signs = self._few.signs_of_writes()
@@ -147,7 +156,10 @@ class Streamed:
         if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
             learner.check_agreement(tally, offer, len(sending.ranks))
         self._passes_write = self._passes_write or self._signs != self._few.signs_of_writes()
-        self._unwritten = self._unwritten if self._passes_write else None
+        if not self._passes_write:
+            self._unwritten = None
+        elif self._unwritten is None:
+            self._unwritten = self._started().committed.values.copy()
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         (weights := self._started()).share(self._sharding.group)
@@ -234,7 +246,8 @@ class Streamed:
     def _take_back(self, skipped: StepResult, ends: bool = False) -> tuple[StepResult, Applied]:
         """Nothing lands, and the script does the step again."""
         weights = self._started()
-        self._sharding.is_pending, self._was_void = False, True
+        self._sharding.take_back()
+        self._was_void = True
         self._stream.recall()
         weights.show_agreed()
         self.take_update_back()
@@ -323,15 +336,12 @@ class Streamed:
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
-        if self._sharding.is_pending:
-            self._learner.optimizer_part.copy_state()
-            self._sharding.commit()
         self._sharding.end()
         if self._weights:
-            self._weights.stop_sharing()
             self._stream.recall()
             if self._weights.holds_own:
-                self._weights.keep_writes()
+                if self._passes_write is False or self._weights.are_the_models:
+                    self._weights.keep_writes()
                 self._weights.show_agreed()
             self._take_passes_back()
             if not self._is_apart:  # Summed steps may follow, with no restore between.
@@ -389,6 +399,9 @@ class Streamed:
         if not self._update:
             return b""
         weights = self._started()
+        if self._sharding.is_pending:
+            self._learner.optimizer_part.copy_state()
+            self._sharding.commit()
         update = {
             "to_agreed": torch.from_numpy(weights.agreed.values - weights.own.values),
             "sent": [(*it[:3], bytes(it.payload)) for it in apart(self._valid(sent))[0]],
@@ -496,6 +509,7 @@ class Streamed:
         self._stream.start_over()
 
     def _forget_update(self) -> None:
+        self._sharding.take_back()
         if self._learner.optimizer_part.take_update_back():
             self._learner.updater.reset()
             self._bounded = None
@@ -550,9 +564,10 @@ class Streamed:
             self._has_taken_writes = True
         return is_written
 
-    def _started(self) -> PodWeights:
+    def _started(self, lent: Copy | None = None) -> PodWeights:
         if not self._weights:
-            self._weights = weights = PodWeights(self._sharding.mapped, bool(self._sharding.group))
+            may_share = bool(self._sharding.group)
+            self._weights = weights = PodWeights(self._sharding.mapped, may_share, lent)
             shapes = (packing := self._sharding.mapped.packing).shapes
             self._step_sizes = settling.StepSizes(packing.starts, packing.sizes)
             self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod, tuple(shapes))

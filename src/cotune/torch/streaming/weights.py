@@ -22,11 +22,12 @@ from cotune.codecs.streaming.layout import Shard, lay_out
 from cotune.codecs.streaming.stream import Move
 from cotune.collective import cores
 from cotune.core.gradients import Floats
-from cotune.torch.sharding.group import MachineGroup
+from cotune.torch.sharding.group import MachineGroup, places
 from cotune.torch.tensors import hashes
 from cotune.torch.tensors.flat import Copy, copy_tensors
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.mapped import Mapped
+from cotune.transport.segments import Window
 
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
 _LARGEST = 1e4
@@ -37,9 +38,12 @@ _MOST_READ = 1 << 22
 
 
 class PodWeights:
-    """Make it while all pods hold the same weights."""
+    """Make it while all pods hold the same weights.
 
-    def __init__(self, mapped: Mapped, may_share: bool) -> None:
+    A shared copy of those may be `lent` until the first update, so that no worker needs its own.
+    """
+
+    def __init__(self, mapped: Mapped, may_share: bool, lent: Copy | None = None) -> None:
         self._mapped, self._packing = mapped, (packing := mapped.packing)
         self._group: MachineGroup | None = None
         # `_before` has the own weights before the last update, so that it can be taken back.
@@ -50,7 +54,20 @@ class PodWeights:
         if not may_share and (copies := mapped.hold_own()):
             self._held, _ = self._shown, self.own = copies
         self._shards: dict[tuple[Copy, Copy], list[Shard]] = {}
-        self.start_over()
+        self._windows: list[Window] = []
+        if lent:
+            self.own, self._shown = self._borrow(lent), self._borrow(lent)
+            self.holds_own = self._may_be_written = self.is_updated = self.averages = False
+        else:
+            self.start_over()
+
+    def _borrow(self, lent: Copy) -> Copy:
+        assert lent.source
+        self._windows.append(window := Window(lent.values.nbytes))
+        window.show(*lent.source)
+        copy = Copy(self._packing, window.bytes.view(np.float32)[: self._packing.size])
+        copy.source = lent.source
+        return copy
 
     @property
     def _copies(self) -> list[Copy]:
@@ -76,28 +93,41 @@ class PodWeights:
 
     def share(self, group: MachineGroup | None) -> None:
         """All of the machine's workers must hold the same weights."""
-        if not group or group is self._group:
+        if group and group is self._group:
             return
-        self.stop_sharing()
         self._check_model()
-        if not (new := group.allocate_copies(len(self._copies))):
-            return
+        new = group.allocate_copies(len(self._copies)) if group else []
         in_use = self.own, self._shown, self.agreed, self.committed
-        for target, source in zip(new, self._copies, strict=True):
-            if source in in_use:
+        for target, source in zip(new, self._copies, strict=False):
+            if group and source in in_use:
                 group.copy_shard(target, source)
-        if group.gather("share weights"):
-            self._group, self._held, self._shards = group, None, {}
+        if group and new and group.gather("share weights"):
+            self._group, self._held, self._shards, self._windows = group, None, {}, []
             self._copies = new
+        else:
+            self.stop_sharing()
+
+    def take_over(self, group: MachineGroup) -> None:
+        """As a generation starts. The memory of the last serves on, if it can."""
+        place = repr((places(self._copies), self.averages, self.is_updated)).encode()
+        if group.takes_over(self._group.ranks if self._group else (), place):
+            self._group = group
 
     def stop_sharing(self) -> None:
+        while self._windows:
+            self._windows.pop().keep()
         if self._group:
             self._group.leave()
-            for copy in self._copies:
-                assert copy.source
+        for copy in self._copies:
+            if self._group and copy.source:
                 copy.source[0].make_private()
-                copy.source = None
-            self._group = None
+            copy.source = None
+        self._group = None
+
+    @property
+    def are_the_models(self) -> bool:
+        """Or else nothing that a script writes reaches the own weights before `keep_writes`."""
+        return self._held is not None
 
     @property
     def spread(self) -> hashes.Spread:
@@ -170,8 +200,13 @@ class PodWeights:
 
     def keep_writes(self) -> None:
         """Whatever the script has done to the own weights in a step that makes no update."""
-        if self._may_be_written:
-            self._may_be_written = False
+        if not self._may_be_written:
+            return
+        self._may_be_written, group = False, self._group
+        is_same = self._mapped.unwritten() is self.own
+        if group and not group.agree("unwritten", is_same) and group.is_active:
+            is_same = False
+        if not is_same:
             self.own = self._follow(self.own, self.own)
 
     def begin_update(self) -> None:
