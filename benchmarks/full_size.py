@@ -83,14 +83,27 @@ def plan(options):
             "give_up_s": GIVE_UP * options.compute,
         }
         told["job"] = TERMS[name].options | {"mirror": True, "checkpoint_every": options.save_every}
-        start_s = LEAD_IN_S + job.start / options.every
+        start_s = LEAD_IN_S + job.start / options.every * (not options.faults)
         keys = {"name": job.name, "workers": recipe[1], "start": f"{start_s} s"}
         keys |= {"model": "student", "target_loss": told["loss"]}
         table["jobs"].append(keys | {"options": {"told": json.dumps(told)}})
     spine = whole.network.spine / options.scale * len(dealt) / len(whole.jobs)
     table["network"] = {"pods": whole.network.pods, "spine": f"{spine * 8e-6:.2f} Mb/s"}
     table |= {"seed": options.seed, "deadline": f"{GIVE_UP * options.compute + 250} s"}
+    table["faults"] = list(faults(table["jobs"], options.compute)) if options.faults else []
     options.scenario.write_text(tomlkit.dumps(table))
+
+
+def faults(jobs, compute_s):
+    """In turn: a worker of every job, the lead of every job, and the leader with a store node."""
+    waves = (
+        [f"worker:{job['name']}:{job['workers'] - 3}" for job in jobs],
+        [f"worker:{job['name']}:0" for job in jobs],
+        ["controller:leader", "store:0"],
+    )
+    for turn, targets in enumerate(waves, 1):
+        kill = {"do": "kill", "at": f"{LEAD_IN_S + 0.45 * turn * compute_s} s", "duration": "5 s"}
+        yield from (kill | {"target": target} for target in targets)
 
 
 def run(options):
@@ -164,6 +177,7 @@ def main():
     add("--save-every", type=positive, default=100, metavar="S", help="default: 100")
     add("--every", type=positive, default=1, metavar="N", help="only every Nth job, and its spine")
     add("--thin", type=positive, default=1, metavar="N", help="divides each job's workers")
+    add("--faults", action="store_true", help="all jobs arrive at once, and all are struck at once")
     add("--seed", type=positive, default=1)
     add = parser.add_argument_group("for run and tables").add_argument
     add("--out", type=Path, default=Path("runs/full-size"), help="default: runs/full-size")

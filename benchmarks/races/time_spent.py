@@ -3,8 +3,8 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from math import inf
-from statistics import fmean
+from math import inf, nan
+from statistics import fmean, median
 
 import numpy as np
 
@@ -52,7 +52,7 @@ class Job:
     pods: int = 1
     # When each rank, or None for all of them, came to the end of a phase.
     ends: dict = field(default_factory=lambda: defaultdict(dict))
-    # Each rank's first and last marks.
+    # By rank, the first and the last mark of each of its processes.
     came: dict = field(default_factory=dict)
     left: dict = field(default_factory=dict)
     steps: list = field(default_factory=list)
@@ -60,11 +60,12 @@ class Job:
     # When each version was saved, and when the last worker first applied a round under it.
     changes: dict = field(default_factory=dict)
     applied: dict = field(default_factory=lambda: defaultdict(dict))
+    faults: list = field(default_factory=list)
     regroups: list = field(default_factory=list)
 
     @property
     def arrived(self):
-        return min(each["at"] for each in self.came.values())
+        return min(each[0]["at"] for each in self.came.values())
 
     @property
     def ended(self):
@@ -98,6 +99,15 @@ class Job:
                 ends.append(at := max(at, *(self.ends[phase].get(rank, 0) for rank in ranks)))
             yield ends
 
+    def slowest_machine(self, size):
+        """Its middle worker's time on a core or in wait for one, over that of the usual machine."""
+        machines = defaultdict(list)
+        for rank, (*_, last) in self.left.items():
+            spent = (last[it] - self.came[rank][-1][it] for it in ("running_s", "queued_s"))
+            machines[rank // size].append(sum(spent))
+        middles = list(map(median, machines.values())) or [nan]
+        return max(middles) / median(middles)
+
     def shares(self, until=inf):
         until = min(until, self.ended)
         first, last = self.steps[0], self.steps[-1]
@@ -125,9 +135,9 @@ def gather(events, jobs):
     for each in marks_of(events):
         if job := jobs.get(each.get("job")):
             if each["mark"] in ("came", "left"):
-                getattr(job, each["mark"])[each["rank"]] = each
+                getattr(job, each["mark"]).setdefault(each["rank"], []).append(each)
             if phase := {"loaded": LOADED, "left": LEFT}.get(each["mark"]):
-                job.ends[phase][each["rank"]] = each["at"]
+                job.ends[phase].setdefault(each["rank"], each["at"])
     for event in events:
         match event:
             case ev.RoundApplied():
@@ -144,6 +154,8 @@ def gather(events, jobs):
                 jobs[event.job].spec = event.spec
             case ev.GenerationEntered():
                 jobs[event.job].ends[ENTERED].setdefault(event.rank, event.at)
+            case ev.Fault(healed=False) if event.target.startswith("worker:"):
+                jobs[event.target.split(":")[1]].faults.append(event)
             case ev.Regrouped():
                 jobs[event.job].regroups.append(event)
             case ev.CheckpointAcknowledged():
@@ -247,6 +259,11 @@ def _requests(jobs):
         np.ptp([bisect_left(job.steps, at, key=lambda it: it.at) for at in moments])
         for job, *moments in changes
     ]
+    for job, fault in ((it, fault) for it in jobs for fault in it.faults):
+        lost = "lead" if fault.target.endswith(":0") else "worker"
+        resumed = next((it.at for it in job.regroups if it.at > fault.at), inf)
+        later = [it.at - fault.at for it in job.steps if it.at > resumed]
+        times.setdefault(f"a lost {lost}: until the job's next step", []).extend(later[:1])
     rows = [[name, len(it), *spread(it, (50, 99, 100), 2)] for name, it in times.items()]
     return _table(["", "count", "typical", "slowest 1%", "slowest"], rows)
 
@@ -269,14 +286,14 @@ def _shares(jobs, until):
         cells = []
         for label in labels:
             own = (job for job in jobs if label in ("all", job.label))
-            pairs = [(job.came[rank], last) for job in own for rank, last in job.left.items()]
+            pairs = [(job.came[n][-1], it[-1]) for job in own for n, it in job.left.items()]
             counted, whole = (sum(b[it] - a[it] for a, b in pairs) for it in (key, "at"))
             cells.append(f"{100 * counted / whole:.1f}" if pairs else "")
         rows.append([f"by the kernel, meanwhile: {words}", *cells])
     return _table(["percent of workers' time, until 90% of machines had ended", *labels], rows)
 
 
-def _last(jobs, limits, began, until):
+def _last(jobs, size, limits, began, until):
     """Those that ended after the 90%, and the three that were furthest from their limits."""
     worst = sorted(jobs, key=lambda job: job.seconds / limits[job.name])[-3:]
     rows = []
@@ -285,12 +302,14 @@ def _last(jobs, limits, began, until):
             shares = job.shares()
             shares[OWN] -= job.needed * job.batch_s
             why = [f"{name} {seconds:.0f}" for name, seconds in shares.most_common(3)]
-            why += [f"regrouped: {it.why}" for it in job.regroups[:2]]
+            why += [f"{len(job.regroups)} regroups"] * bool(job.regroups)
             times = job.arrived - began, job.ended - began, job.needed * job.batch_s
             cells = job.name, len(job.came), job.label, *(f"{it:.0f}" for it in times)
-            rows.append([*cells, f"{job.seconds / limits[job.name]:.2f}", "; ".join(why)])
+            ratios = job.seconds / limits[job.name], job.slowest_machine(size)
+            rows.append([*cells, *(f"{it:.2f}" for it in ratios), "; ".join(why)])
     head = ["the last, and the worst", "workers", "", "arrived", "ended", "compute"]
-    return _table([*head, "over its limit", "most seconds beyond compute"], rows)
+    head += "over its limit", "its slowest machine's processor time, over the usual"
+    return _table([*head, "most seconds beyond compute"], rows)
 
 
 def tables(events, jobs, workers_a_machine):
@@ -307,4 +326,4 @@ def tables(events, jobs, workers_a_machine):
     text += f" Tenants left {free / (ended - began) * 8e-6:.1f} Mb/s."
     text += f" These made no step: {', '.join(idle)}." if idle else ""
     parts = text, _times(jobs, limits), phases, _requests(jobs), _shares(jobs, until)
-    return "\n\n".join([*parts, _last(jobs, limits, began, until)])
+    return "\n\n".join([*parts, _last(jobs, workers_a_machine, limits, began, until)])
