@@ -86,7 +86,11 @@ def _may_have_left(job: Job, request: GenerationRequest) -> bool:
 def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | None:
     """The state that the request must wait for, as its holder may yet bring it or save it."""
     origin, front = origin_of(job, request), _front(job)
-    goes_back = origin.cause in ("diverged", "undone")
+    doors, spec = job.latest.doors, job.latest.spec
+    # As after a rest. Those that trained may have a copy, which is later than the checkpoint.
+    was_away = request.live and request.live[0] < job.generation
+    is_other_side = was_away and set(doors).isdisjoint(request.doors)
+    goes_back = origin.cause in ("diverged", "undone") and not is_other_side
     if goes_back and request.holds:
         return None
     # A lead that slept may hold many steps that the job has left on purpose.
@@ -99,7 +103,6 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     claimed = (it for it in claims if _leads_to((it[0], it[1] - REDONE_STEPS), job))
     if claim := max(claimed, default=None):
         return claim
-    doors, spec = job.latest.doors, job.latest.spec
     has_followed = request.live and request.live[0] == job.generation and not request.only_saves
     may_be_outrun = has_followed and spec and spec.may_go_alone and not goes_back
     may_be_outrun = may_be_outrun and not job.holders.are_gone(request, job.generation)
@@ -108,8 +111,7 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     # A generation that had none of this group may have taken steps that no leader has heard of.
     last = job.checkpoint
     only_saved = last and last.since and last.generation == job.generation
-    has_missed_it = request.live and request.live[0] < job.generation and not only_saved
-    is_level = front[1] <= reach and not (has_missed_it and set(doors).isdisjoint(request.doors))
+    is_level = front[1] <= reach and not (is_other_side and not only_saved)
     if request.live and is_level:
         return None
     if job.trains_on(now):
@@ -124,7 +126,9 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     is_known = job.generation in (job.trace.position[0], saved and saved.generation)
     is_unheard = job.holds_share and not job.progress.announced
     is_known &= not is_unheard
-    if job.holders.are_gone(request, job.generation):
+    # From afar, a firewall's refusal looks like a vacant door. That side needs a second witness.
+    has_witness = job.lease.has_hung_up or job.ended_generation >= job.generation
+    if job.holders.are_gone(request, job.generation) and (has_witness or not is_other_side):
         if job.holders.have_just_gone(now) and wait_s:
             return front
         if (not wait_s and (goes_back or is_known)) or len(doors) >= spec.workers:
