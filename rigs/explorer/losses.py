@@ -107,7 +107,8 @@ def _may_be_alone(world: World, step: Position, at: float) -> bool:
 
 def _saved_alone(world: World) -> list[str]:
     """P3: such a step is saved only by a generation that has carried it."""
-    saved = {entry.checkpoint.position for entry in world.cluster.entries if entry.checkpoint}
+    named = ((it.checkpoint, it.configuration.generation) for it in world.cluster.entries)
+    saved = {its.position for its, by in named if its and its.generation == by}
     return [f"two sides: step {it} was taken and saved alone" for it in saved & world.taken_alone()]
 
 

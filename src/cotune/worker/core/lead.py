@@ -587,7 +587,10 @@ class Lead:
         return []
 
     def _witness(self, now: float, entry: Entry, update: Update) -> list[Work]:
-        token = update.token
+        token, known = update.token, self._entry or entry
+        if entry.configuration.generation > known.configuration.generation and self._holds:
+            # If this lead has slept, its group may have gone there, and it is about to hear so.
+            self._overrules_at = max(self._overrules_at, now + WINDING_DOWN_S)
         self._entry, self._token, self._restores = entry, token, update.restores
         work: list[Work] = []
         published = self._snapshots.published
