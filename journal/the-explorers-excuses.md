@@ -34,6 +34,7 @@ The judges name these promises.
 | --- | --- |
 | B4, P11 | A job never goes behind an acknowledged checkpoint, even one that then diverges or holds an undone trial. |
 | P8 | Checkpoints wait for the controller. |
+| P3 | With `mirror=True`, the lead's pod may train on alone, and another side that is given a generation first wins. |
 | P9 | A launch that hears no leader trains on, and the relaunch's steps count. |
 | P13 | No step is saved whose loss was not finite. |
 | P15 | A step is only stashed if the store refuses it or is out of reach, or a pod or irreplaceable rank is hung, paused or cut off. A hang takes 20 s to find. |

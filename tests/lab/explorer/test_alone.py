@@ -5,7 +5,7 @@ import pytest
 from cotune.core.configuration import Setting
 from cotune.history.events import GenerationEntered, RoundApplied
 from rigs.explorer import cluster
-from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.schedule import Faults, explore, judge
 from rigs.explorer.world import World
 
 MIRRORED, SUMMED = Setting(32.0, 1, landing="mirror"), Setting(16.0, 1)
@@ -102,3 +102,18 @@ def test_a_signal_stashes_the_steps_taken_alone(outage):
     world.at(25, Faults(world).pre_empt_all)
     finish(world)
     assert steps_of(world, 0) == [*range(1, 61)] and len(steps_of(world, 0, 15, 35)) > 8
+
+
+def test_no_schedule_with_an_outage_breaks_a_promise_or_hangs():
+    outcomes = [explore(seed, mirrors=True, has_outages=True) for seed in range(10000, 10012)]
+    assert [it[:2] for it in outcomes if it.breaches] == []
+    assert sum(it.seen["steps taken alone"] for it in outcomes) > 30
+
+
+def test_no_other_pod_applies_a_summed_step_that_the_leads_then_takes_alone(outage):
+    """At first the cut lets the lead's part across, so the other pod has the whole sum."""
+    world = outage([0, 1], SUMMED)
+    world.at(CUT_AT - 2, world.network.cut, blocks := world.between({1}, {0}))
+    world.at(HEALED_AT, world.network.heal, blocks)
+    finish(world)
+    assert steps_of(world, 1, until=HEALED_AT) == steps_of(world, 0, until=CUT_AT)

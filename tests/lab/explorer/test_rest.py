@@ -121,7 +121,7 @@ def test_a_build_in_which_they_take_over_is_caught(resting):
     assert any(each.startswith("two sides") for each in judge(world))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 1127, 1682, 2211])
 def test_random_faults(seed):
     outcome = explore(seed, rests=True, shares_memory=seed % 5 == 0, is_patient=seed % 3 == 0)
     assert outcome.breaches == []
