@@ -70,7 +70,9 @@ def test_they_are_neither_saved_nor_stashed(monkeypatch, caplog, way, rank, away
         cut_off(world, away, 1, 60)
     assert_starts_anew(world)
     assert all("differ" in str(worker.error) for worker in world.workers[:4])
-    assert "a launch that finds" not in caplog.text
+    # The relaunch may reach its last step while the store is still away.
+    stashed = {it.args[0] for it in caplog.records if "a launch that finds" in it.msg}
+    assert stashed <= ({world.steps} if away == STORE else set())
 
 
 @pytest.mark.parametrize("pods", [(0, 1), (0, 1, 1)])

@@ -16,7 +16,7 @@ from cotune.worker.trainer import TakesRoom, Unsavable
 
 # The share of a signal's grace after which the state is also written to this machine's disk.
 OVERDUE_SHARE = 0.2
-_POLL_S = 0.1
+_POLL_S, _END_POLL_S = 0.1, 1.0
 # A stash of so much would slow the upload. It waits while that stores a shard this often, but for
 # no more than half of the grace, nor past the time that it needs at this rate.
 _LARGE_BYTES, _LONGEST_GAP_S, _SLOW_STASH_RATE = 500e6, 5.0, 400e6
@@ -119,15 +119,16 @@ async def stash_the_end(
     setbacks: Callable[[], Sequence[Measurement]],
 ) -> None:
     """A job's last step may wait long for a store or a controller, and a kill must not cost it."""
-    holdings, seen, tried = context.holdings, None, None
+    holdings, tried = context.holdings, None
     while True:
-        # A large save gets as long as its stash would take, as that would slow it.
-        wait_s = OVERDUE_SHARE * context.placement.grace + _size(context) / _SLOW_STASH_RATE
-        await asyncio.sleep(wait_s / 2)
-        live = holdings.live
-        before, seen = seen, live.progress if live and live.finished else None
-        if live and seen and seen == before != (tried and tried.progress):
-            tried = await _stash(context, live, setbacks(), steady)
+        await asyncio.sleep(_END_POLL_S)
+        if (live := holdings.live) and live.finished and live.progress != tried:
+            # A large save gets as long as its stash would take, as that would slow it.
+            overdue_s = OVERDUE_SHARE * context.placement.grace
+            await asyncio.sleep(overdue_s + _size(context) / _SLOW_STASH_RATE)
+            if (live := holdings.live) and live.finished:
+                kept = await _stash(context, live, setbacks(), steady)
+                tried = kept and kept.progress
 
 
 def _size(context: Context) -> int:
