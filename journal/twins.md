@@ -58,7 +58,20 @@ A collective would hang in a twin, and trainers make some only to log. So there 
 
 ## What it costs
 
-TIMES
+This is `flow-policy` on pods of 1+1, pinned, over loopback on a busy machine (live training). Each figure is the median step of 80, in milliseconds, and the rows took turns three times.
+
+| step | cores | time | processor time of a worker, and of its twin |
+| --- | --- | --- | --- |
+| summed | 4 | 53, 54, 62 | 62 to 75 |
+| twinned | 4 | 65, 68, 54 | 54 to 76, and 31 to 42 |
+| twinned | 2 | 100, 104, 103 | 67 to 71, and 38 to 40 |
+| `mirror=True` | 4, of which it uses 2 | 80, 89, 77 | 87 to 102 |
+| twinned, with a fork for each step (one run) | 4 | 165 | 160, and not measured |
+
+So with spare cores twins are quicker than mirroring, and without them about a quarter slower. Of a twinned step of 50 ms, 29 went to loading and the pass, and 5.5 to the update. The rest is
+mostly passes over the model's 7.7 MB: 1.6 to publish the weights, 1.9 for the copy that any small model's step takes, 1.7 to hash them, and about 5 to hash two gradients and add them.
+
+The manual's first job, on a link of 10 Mb/s, took 31 s with no option, where it had taken 136 s (one run each).
 
 ## Why `mirror=True` stays under the trainers
 
@@ -73,7 +86,10 @@ The tests have a script of each kind, and all end with the weights and counts of
 - A state that differs by rank and outlasts an epoch, such as a hidden state in an attribute. A new twin has its worker's.
 - A pass that opens a file to write.
 
-A validation in the middle of a step misses too, if the passes draw.
+A validation in the middle of a step misses too, if the passes draw. So does a step that Accelerate sends again after an abort.
+
+`python -m rigs.table 1 --only '(job|accelerate|lightning)-twin'` ran 89 cells, through signals and aborts, and all ended as under the stock library. Two were first marked as idle, as none of
+their predictions held: each rank has a memory in `state` there. The rig now takes a miss for a twinned step in such a recipe.
 
 ## Wrong guesses
 

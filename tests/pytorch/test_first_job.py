@@ -21,7 +21,7 @@ from rigs.ports import free_port
 
 ROOT = Path(__file__).parents[2]
 PAGE = (ROOT / "docs" / "first-job.md").read_text("utf-8")
-JOBS = "first", "mirrored", "plain"
+JOBS = "packed", "first", "plain"
 # Twelve steps, of the page's 256.
 SEQUENCES = 192
 
@@ -58,16 +58,16 @@ def test_the_walk_through_ends_with_a_measured_saving_and_the_model(tmp_path):
 
     losses = [float(each) for each in re.findall(r"^loss (\d\.\d{4})", said, re.MULTILINE)]
     assert len(losses) == 2 * len(JOBS) and max(losses) - min(losses) < 0.01
-    assert "What held it back: waiting for gradients" in said and "mirror=True" in said
+    assert "What held it back: waiting for gradients" in said and "x1, twinned" in said
 
-    default, mirrored, plain = (
+    packed, twinned, plain = (
         decode((tmp_path / f"{job}.json").read_text(), type=Explanation).lately for job in JOBS
     )
     # The cap sets these times: the plain job waits for over a second in each step.
-    for each in default, mirrored:
+    for each in packed, twinned:
         assert 0 <= each.least_saved_s < plain.seconds - each.seconds
-    assert mirrored.sent_bytes < default.sent_bytes < plain.sent_bytes
-    assert default.saved_bytes == pytest.approx(plain.sent_bytes - default.sent_bytes, rel=0.1)
+    assert twinned.sent_bytes < packed.sent_bytes < plain.sent_bytes
+    assert packed.saved_bytes == pytest.approx(plain.sent_bytes - packed.sent_bytes, rel=0.1)
 
     model, (inputs, labels) = tiny_text.ByteModel(), tiny_text.text_dataset(SEQUENCES)[:]
     model.load_state_dict(safetensors.torch.load_file(tmp_path / "model" / "model.safetensors"))
