@@ -170,3 +170,35 @@ Only those near each change were run, and not on the last build. These no longer
 ## Two stand-ins
 
 A job now decides its terms again as its loop begins, which overwrote the spec that `test_losses` had edited to let a batch shrink. That test now sets `JobSpec.keeps_batch`, as its neighbour does. `test_uplink`'s mock channel gained a release. No assertion changed, and neither edit has had a second reader.
+
+## A third reading
+
+A model that wrote none of the above read it. Its own repairs, in the first table and in the audit, have had no further reader.
+
+| weaker check | now |
+| --- | --- |
+| the cached etcd | The warning and the expected failure are back. [The bug stays](bugs/the-fetched-etcd-is-old.md), as conda-forge has nothing after 3.4.16 |
+| advice in `savings.py` | Advice has no range any more. The run that follows it must take the kind of step that it named, and save the quarter for which it was given, or the benchmark exits with 1. It has not been run live so |
+| seed 123 | It has 600 s again. It hid a fault: a crawling worker was tried again in a lane, for two steps of over 60 s. It is now tried in a summed step, and the seed took 604 s for 701. With the changes for outages it takes 453 s. A new lead still learns of such a worker anew |
+| draws under Accelerate | [Refused](saving-at-boundaries.md#work-that-a-save-lacks), as elsewhere |
+| documented memory; shared factors; the stiff model | The table above is out of date: 08e04b3c put all three back. The first is as in 0.5.1. The second runs 16 more steps, with the opening on |
+
+| change | verdict |
+| --- | --- |
+| `one_side_goes_on` dates a mirrored step from the lead's | Right: a pod that applies a committed step late is no second side. But the check had **an older hole.** It passed any round that began from weights which the process also had, and two sides that sum exactly have the same weights. Two such steps in a row are now a breach |
+| a version counts once all pods have voted; a cut-off lead saves later steps | Right, by reading. The wait is skipped only after a generation that did nothing but save |
+| the allowances for busy scripts and for 16 steps; an owner beside a replica of 0.5.1 | Each is narrower than before |
+| `lost_alone` and `taken_alone`, which replaced those 16 steps | The explorer's holds only while no leader hears the pod. The audit's was **too wide:** it also dropped the later steps of a lone pod that had won, which it now keeps. It still takes a cut between pods for one from the leader |
+| `test_a_pass_outlasts_no_relaunch_with_a_lower_tolerance` | Its new checkpoint is needed, as a job that goes back to its start is no longer cleared. With the tolerance's clause taken out of the product, it fails |
+| `test_losses`; `test_uplink` | As strict. The first still requires the smaller batch's rate, and the second's mock only gained a field that a real channel has |
+
+`test_rounding_evaluations` required a relaunch to go on from a save that lacked the rounding. It now requires the refusal, and then the same as before with `keep=["step"]`.
+
+### The audit's exit code
+
+The five failed runs' records were not kept, so none could be traced. Seed 6202 was run again for 200 s, on two cores. It made 515 rounds, and most spoilers found too little. It had one breach, which is [real](../docs/known-bugs.md#wrong-answers): a job that met its target in its first step ended with settled weights.
+
+Too little evidence and a breach both gave 1, as did a missing `nft`. A thread of the audit that died gave nothing. Now 1 means a breach, and 2 that there is no verdict.
+Letting a job with under 40 steps train on for 50 of its last 90 s was tried, and removed. Its one run shared two cores with a live test, and made 36 rounds. Jobs then failed to end in time, and one that had no grant sent 17.8 kB in 10 s where the judge allows 16.4.
+So **a starved machine can still give 1,** and no run has yet given 0.
+The judge can still give 1 for [one step that is done again](bugs/one-pod-can-apply-a-last-step-alone.md), where the side that has it is too small to train. No excuse was added for that.

@@ -15,8 +15,6 @@ import torch
 from benchmarks.audit.plan import (
     CHECKPOINT_EVERY_S,
     EVALUATION_S,
-    LEAST_STEPS,
-    OVERTIME_S,
     TOO_LATE,
     JobPlan,
     Plan,
@@ -147,8 +145,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
             note("evaluates", step=result.step)
             while now() < evaluates + EVALUATION_S:
                 time.sleep(COMPUTE_S)
-        is_short = plan.ends == 1 and bookmark.step < LEAST_STEPS
-        if now() > run.at(plan.ends) + is_short * OVERTIME_S:
+        if now() > run.at(plan.ends):
             note("stop", step=bookmark.step)
             job.stop(reached_target=plan.outcome == "reached")
     end = model_in(weights_of(model), latest_of(job, model))

@@ -25,8 +25,6 @@ FULL_FROM, FULL_UNTIL = 0.5, 0.58
 # A disk is lost only if its kin are all serving, as the docs require, within this long.
 DISK_PATIENCE_S = 8.0
 PATIENCE_S = 90.0
-# On few cores a job may take too few steps to be judged. It trains on, within that patience.
-LEAST_STEPS, OVERTIME_S = 40, 50.0
 # The nodes serve so much longer, as the operator may only then begin to export every checkpoint.
 READ_BACK_S = 600.0
 # Longer than any wait for a streaming pod.
