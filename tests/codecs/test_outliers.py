@@ -3,7 +3,7 @@ import pytest
 
 from cotune.codecs.streaming import noise, outliers
 from cotune.codecs.streaming.noise import TensorNoise
-from cotune.codecs.streaming.outliers import corrections, pack, unpack
+from cotune.codecs.streaming.outliers import Heard, pack, unpack
 
 
 def entries(places, values, excess=0):
@@ -50,14 +50,28 @@ def test_whole_rows_take_under_six_bits_a_value():
     assert 8 * len(pack(entries(places, values), 1, 1 << 20)) < 6 * len(places)
 
 
+@pytest.mark.parametrize("count", [100, 5000])
 @pytest.mark.parametrize("cut", [3, 13, -4])
-def test_a_part_that_is_cut_short_is_refused(cut):
+def test_a_part_that_is_cut_short_is_refused(cut, count):
     with pytest.raises(ValueError):
-        unpack(pack(entries(*scattered(100)), 1, 9999)[:cut])
+        unpack(pack(entries(*scattered(count)), 1, 99999)[:cut])
 
 
-def heard_by(pod, parts, shares):
-    return corrections((part, shares[n], n == pod) for n, part in enumerate(parts))
+def heard_by(pod, parts, shares, starts=(0,), size=1 << 40):
+    heard = Heard((part, shares[n], n == pod) for n, part in enumerate(parts))
+    return heard.corrections(np.array(starts), np.full(len(starts), size)), heard.in_common
+
+
+def test_of_many_outliers_a_worker_gets_just_its_own_part_of_the_same_corrections():
+    random = np.random.default_rng(0)
+    places = [np.flatnonzero(random.random(100_000) < 0.7) for _ in range(2)]
+    parts = [pack(entries(it, 3 + random.random(len(it))), 0.1, 1 << 20) for it in places]
+    whole, in_common = heard_by(0, parts, [0.5, 0.5])
+    own, same = heard_by(0, parts, [0.5, 0.5], starts=(70_000, 5), size=1000)
+    assert (whole.places == np.union1d(*places)).all() and 0.5 < in_common == same
+    is_own = np.isin(whole.places, [*range(5, 1005), *range(70_000, 71_000)])
+    assert all(np.array_equal(part, each[is_own]) for part, each in zip(own, whole, strict=True))
+    assert not len(heard_by(0, parts, [0.5, 0.5], starts=(200_000,))[0].places)
 
 
 @pytest.mark.parametrize("common", [0, 90])

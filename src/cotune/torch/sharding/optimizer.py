@@ -141,8 +141,8 @@ class ShardedOptimizer:
         idle = gradients[at] == 0
         kept = idle[:, None] & (new != 0)
         copy_bytes(new[kept], old[kept], 4 * counts[kept.nonzero()[0]])
-        matching = self._matching
-        pooling = matching and matching.pooling(at[~idle], state.starts[~idle], matching.boost)
+        matching, stepped = self._matching, (at[~idle], state.starts[~idle], counts[~idle])
+        pooling = matching and matching.pooling(*stepped, matching.boost)
         with pooling or nullcontext() as pooled:
             native.run(runs[~idle], pooling=pooled)
 

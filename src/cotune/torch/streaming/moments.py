@@ -59,7 +59,7 @@ class Moments:
             outlier**2 / min(filter(None, shares.values())) if share < 1 else math.inf,
             self._noise.kept(share, likeness),
             min(max(kept * kept, kept_of_spike), 1.0),
-            self._corrections,
+            self._outliers,
             any(it.is_late for it in self._heard),
             self._noise.picks(),
             self._noise.steps < _YOUNG_STEPS,
@@ -91,7 +91,7 @@ class Moments:
         self._take(heard)
 
     def _take(self, heard: list[_Heard]) -> None:
-        self._heard, self._corrections = heard, outliers.NO_CORRECTIONS
+        parts = ((it.part, it.share, it.pod == self._pod) for it in heard)
+        self._heard, self._outliers = heard, outliers.Heard(parts)
         if heard:
-            parts = ((it.part, it.share, it.pod == self._pod) for it in heard)
-            self._corrections, self._in_common = outliers.corrections(parts)
+            self._in_common = self._outliers.in_common

@@ -22,7 +22,7 @@ from torch.optim import Optimizer
 from torch.utils._mode_utils import no_dispatch
 
 from cotune.codecs.streaming import noise
-from cotune.codecs.streaming.outliers import NO_CORRECTIONS, Corrections, Entries
+from cotune.codecs.streaming.outliers import NO_CORRECTIONS, Entries, Heard
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.flat import Ints
 from cotune.torch.tensors.memory import address, on_host, values_at
@@ -76,8 +76,8 @@ class Matching:
     limit: float
     kept: Floats
     booked: float
-    corrections: Corrections
-    # The corrections are a step older than usual.
+    heard: Heard
+    # Those are a step older than usual.
     are_late: bool
     picks: Sequence[tuple[int, Ints]]
     # An outlier must then also stand out among its tensor's values, as any of a table's does.
@@ -154,7 +154,12 @@ class Matching:
 
     @contextmanager
     def pooling(
-        self, tensors: Ints, offsets: Ints | int, boost: float, least: float = _LEAST_KEPT
+        self,
+        tensors: Ints,
+        offsets: Ints | int,
+        sizes: Ints,
+        boost: float,
+        least: float = _LEAST_KEPT,
     ) -> Iterator[Pooling]:
         """Around a kernel's pass over runs of those tensors. No k is under `least`."""
         matches = np.empty(len(tensors), match_kernel.MATCH)
@@ -165,7 +170,8 @@ class Matching:
         if self._repeats:
             yield Pooling(matches, *NO_CORRECTIONS, self._room[:0], count, *given)
             return
-        yield Pooling(matches, *self.corrections, self._room, count, *given)
+        corrections = self.heard.corrections(matches["place"], sizes)
+        yield Pooling(matches, *corrections, self._room, count, *given)
         self.count = int(count[0])
         self.found = self._room[: self.count if self.count <= len(self._room) else 0]
 
@@ -174,8 +180,8 @@ class Matching:
     ) -> AbstractContextManager[Pooling]:
         """Around a native step of those parameters."""
         self.read(optimizer, factor)
-        indices = map(self.tensors.indices.__getitem__, map(id, stepped))
-        return self.pooling(np.fromiter(indices, np.int64), 0, self.boost)
+        indices = np.fromiter(map(self.tensors.indices.__getitem__, map(id, stepped)), np.int64)
+        return self.pooling(indices, 0, np.take(self.tensors.sizes, indices), self.boost)
 
     @contextmanager
     def prepared(self, optimizer: Optimizer) -> Iterator[None]:
@@ -216,10 +222,9 @@ class Matching:
                 places = (_lent(copies, *it) for it in zip(held, are_written, strict=True))
                 runs.append((gradient.numel(), int(state["step"]), *places))
             tensors, offsets = np.array([part[:2] for part, _ in pairs], np.int64).T
-            with self.pooling(
-                tensors, offsets, 1, _LEAST_COARSE if is_coarse else _LEAST_KEPT
-            ) as it:
-                match_runs(np.array(runs, np.int64), np.array(_rule(kind, group), float), it)
+            table, least = np.array(runs, np.int64), _LEAST_COARSE if is_coarse else _LEAST_KEPT
+            with self.pooling(tensors, offsets, table[:, 0], 1, least) as it:
+                match_runs(table, np.array(_rule(kind, group), float), it)
         _scale(pairs, sign)
 
     def writes_gradients(self, optimizer: Optimizer, group: Mapping[str, Any]) -> bool:
