@@ -71,7 +71,7 @@ class Arrivals:
             raise BadFrame(f"{label} is not in this round's plan")
         out = self.attempt.reducer.result[chunk.start : chunk.stop]
         is_lent = bool(near) and self.attempt.reducer.gathers
-        if out.nbytes == size and not near:
+        if out.nbytes == size and not is_lent:
             return out.data.cast("B")
         return self.attempt.post.take(size, is_lent)
 
