@@ -159,6 +159,10 @@ class AugmentsInProcesses(Augments):
     processes = ("num_workers", 3), ("multiprocessing_context", "fork")
 
 
+class AugmentsInLastingProcesses(Augments):
+    processes = *AugmentsInProcesses.processes, ("num_workers", 2), ("persistent_workers", True)
+
+
 class DrawsBetweenSteps(Script):
     def after(self, result):
         if self.rank == 0 and result.step % 3 == 0:

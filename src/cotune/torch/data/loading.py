@@ -83,7 +83,7 @@ class Loading:
         return self._user_loader.generator or torch.default_generator
 
     def restart(self, processes: Processes) -> None:
-        self.processes, self._loader = processes, None
+        self.processes, self._loader, self._first = processes, None, {}
 
     def states(self) -> States:
         """Of its processes' generators, and whose turn it is."""

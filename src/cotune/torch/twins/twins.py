@@ -101,8 +101,9 @@ class Twins:
             return _IDLE * self._learner.assignment.twinned
         self._passes_s, before = time.monotonic() - self._began_at, data.first_states() | before
         moved = dict(data.states().items() - before.items())
-        untold = {n: before[n] for n in moved.keys() & before if before[n] != self._told.get(n)}
-        self._told |= moved
+        needed = (moved.keys() | self._told) & before.keys()
+        untold = {name: before[name] for name in needed if before[name] != self._told.get(name)}
+        self._told |= untold | moved
         self._had_hints |= bool(untold)
         self._start_ahead(room.passes_at_once())
         return (msgspec.msgpack.encode(untold) if untold else b"") if has_passed else _IDLE
@@ -132,7 +133,8 @@ class Twins:
         for rank in [*self._forked]:
             self._drop(rank)
         self._weights = self._due = None
-        self._told, self._had_hints, self.has_missed = {}, True, False
+        self._told = dict.fromkeys(self._told, b"")
+        self._had_hints, self.has_missed = True, False
 
     def _fork(self, moving: Sequence[Tensor], buffers: Mapping[str, Value]) -> Twin | None:
         """Any that are lacking, and gives all the step's weights."""
