@@ -94,4 +94,6 @@ their predictions held: each rank has a memory in `state` there. The rig now tak
 ## Wrong guesses
 
 - A sampler's generator was hinted like any other. It draws as its epoch ends, so each last step's passes were made twice, and a loss that used Accelerate's batch number missed.
+- A worker went on at once after the fork. It sometimes held a progress bar's lock just as its twin copied that, and the twin hung. It now waits until the twin is contained.
+- Only generators that had moved were hinted. With two loader processes and two micro-batches the turn never moves, so a twin kept the last epoch's.
 - Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.

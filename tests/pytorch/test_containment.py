@@ -91,6 +91,13 @@ def test_a_copy_changes_nothing(tmp_path, act):
     assert not (heard or at.counter.value or at.report[0])
 
 
+def test_a_copy_that_cannot_be_contained_runs_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(containment, "_SET_MODE_FILTER", 99)
+    with pytest.raises(OSError, match="could not be contained"):
+        in_a_copy((tmp_path / "new").touch, mmap.mmap(-1, 1))
+    assert not os.listdir(tmp_path)
+
+
 def test_a_copy_reads_files_and_has_threads(tmp_path):
     (path := tmp_path / "data").write_bytes(b"bytes")
     report, lock = mmap.mmap(-1, 8), multiprocessing.Lock()

@@ -16,11 +16,14 @@ import struct
 import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from multiprocessing.connection import wait
 from pathlib import Path
+from threading import Thread
 from typing import Any
 
 import torch
 
+_PATIENCE_S = 5.0
 _OMP_PAUSE_SOFT = 1
 _PR_SET_PDEATHSIG, _PR_SET_NO_NEW_PRIVS = 1, 38
 _PRCTL, _SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS = 157, 317, 1, 1
@@ -55,24 +58,45 @@ def is_possible() -> bool:
 def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
     """As `os.fork`. The copy keeps these descriptors, and the shared mappings that begin there.
 
-    It dies with the calling thread, and must end by `os._exit`. If it cannot be contained, it ends
-    before this returns.
+    It dies with the calling thread, and must end by `os._exit`.
     """
     if not is_possible():
         raise OSError("a copy of the process can be contained only under Linux on x86-64")
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
     pause = getattr(_libc, "omp_pause_resource_all", None)
     has_paused, parent = pause and pause(_OMP_PAUSE_SOFT) == 0, os.getpid()
-    # No handler of the script's may run in a copy that is not contained yet.
-    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    try:
-        if not (copy := os.fork()):
-            _contain(parent, descriptors, addresses)
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+    reading, writing = os.pipe()
+    with open(reading, "rb", 0) as heard:
+        # No handler of the script's may run in a copy that is not contained yet.
+        blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        try:
+            if not (copy := os.fork()):
+                _contain(parent, [*descriptors, writing], addresses)
+                os.write(writing, b"!")
+        finally:
+            os.close(writing)
+            signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+        # Until then the two still share their locks, and their files' positions.
+        if copy and not (wait([reading], _PATIENCE_S) and heard.read(1)):
+            kill(copy)
+            raise OSError("the copy of the process could not be contained, as without seccomp")
     if not (copy or has_paused):
         torch.set_num_threads(1)
     return copy
+
+
+def kill(copy: int) -> None:
+    # A script may have reaped it, and another process may then have its number.
+    with suppress(ChildProcessError, ProcessLookupError):
+        if not os.waitpid(copy, os.WNOHANG)[0]:
+            os.kill(copy, signal.SIGKILL)
+            # Giving its memory back takes about as long as a step.
+            Thread(target=_reap, args=[copy], name="cotune-reaper", daemon=True).start()
+
+
+def _reap(copy: int) -> None:
+    with suppress(ChildProcessError):
+        os.waitpid(copy, 0)
 
 
 def _contain(parent: int, descriptors: Collection[int], addresses: Collection[int]) -> None:

@@ -4,12 +4,9 @@ import asyncio
 import mmap
 import os
 import pickle
-import signal
 import socket
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import accumulate
-from threading import Thread
 from typing import Any
 
 import numpy as np
@@ -94,13 +91,4 @@ class Process:
     def kill(self) -> None:
         self._reader.close()
         self._socket.close()
-        # A script may have reaped it, and another process may then have its number.
-        with suppress(ChildProcessError, ProcessLookupError):
-            if not os.waitpid(self._pid, os.WNOHANG)[0]:
-                os.kill(self._pid, signal.SIGKILL)
-                # Giving its memory back takes about as long as a step.
-                Thread(target=self._reap, name="cotune-twin", daemon=True).start()
-
-    def _reap(self) -> None:
-        with suppress(ChildProcessError):
-            os.waitpid(self._pid, 0)
+        containment.kill(self._pid)

@@ -28,7 +28,7 @@ _PATIENCE_S, _PATIENCE = 3.0, 8
 # Twins that go stale twice within so many steps are forked for each step, for at least so many.
 _STALE_WITHIN, _FRESH_STEPS = 12, 256
 _NO_MEMORY = "the machine has too little memory for a twin"
-_ENDED = "a twin ended, as at an error, a `break` or a write to a file, or for want of seccomp"
+_ENDED = "a twin ended in its pass, as at an error, a `break` or a write to a file"
 _HUNG = "a twin hung in its pass, as it would if that waits for another thread or process"
 # A rank's hint if it has no micro-batch. Any other holds the states that its twins lack.
 _IDLE = b"\0"
