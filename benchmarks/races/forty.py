@@ -172,6 +172,7 @@ class Forty:
                 "compute": f"{job.micro_batch_s * CROWDING:.3f} s",
                 "compute_jitter": COMPUTE_JITTER,
                 "mirror": True,
+                "rest": len(set(job.pod_sizes)) > 1,
                 "packed_bits": PACKED_BITS,
                 **TERMS[job.terms].options,
                 **recorded[job.model, job.terms],

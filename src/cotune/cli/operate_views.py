@@ -124,7 +124,8 @@ def show_swaps(swaps: Sequence[Swap]) -> None:
         for it, move in enumerate(swap.moves)
     ]
     _table(("swap", "workers", "restarts", "job", "pod", "then has", "a step", "forecast"), rows)
-    _say("\nEach assumes those above it. Stop both jobs with SIGTERM, and launch them again.")
+    _say("\nEach assumes those above it. Stop both jobs with SIGTERM, and launch them again,")
+    _say("each with rank 0 in its largest pod.")
 
 
 def _show_assessments(explanation: Explanation) -> None:

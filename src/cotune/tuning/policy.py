@@ -31,6 +31,8 @@ class JobView(Struct):
     checkpoint_step: int = 0
     # Above this, bad micro-batches would spoil too many steps, and the controller refuses.
     largest_accumulation: float = inf
+    # If its links have a cap: its part, by weight, of what no silent launch holds.
+    share: float | None = None
 
 
 class Decision(Struct, frozen=True):
@@ -76,6 +78,8 @@ class Assessment(Struct, frozen=True):
     is_baseline: bool = False
     # Of the baseline, once the job's steps have been timed.
     work: Work | None = None
+    # Of the baseline: the bytes a second that its slowest link is thought to leave the fleet.
+    free_rate: float | None = None
 
 
 class Policy(Protocol):

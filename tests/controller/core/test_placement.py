@@ -104,3 +104,29 @@ def test_four_hundred_jobs_of_four_sizes_pair_off_with_one_restart_each():
     }
     assert all(len(job.pod_sizes) == 1 for job in followed(fleet).values())
     assert sum(swap.restarts for swap in swaps(fleet)) == 400
+
+
+def mirroring(*sizes, **fields):
+    times = sum(sizes) // min(sizes)
+    fields |= {"may_mirror": True, "repeats": times}
+    return Profile(dict(enumerate(sizes)), 0.9 * times + 0.1, WORK, **fields)
+
+
+def test_the_forecast_for_a_job_that_mirrors_follows_its_smallest_pod():
+    assert mirroring(1, 1, 1, 1).on({0: 2, 1: 1, 2: 1}).step_s == pytest.approx(3.7)
+    assert mirroring(1, 1, 1, 1, may_rest=True).on({0: 2, 1: 1, 2: 1}).step_s == pytest.approx(1.9)
+    assert mirroring(4, 4).on({0: 7, 1: 1}).step_s == pytest.approx(7.3)
+    assert mirroring(4, 4).on({0: 8}).step_s == pytest.approx(1)
+
+
+def test_no_swap_makes_a_partners_mirrored_steps_longer():
+    fleet = {"small": mirroring(3, 3), "large": mirroring(4, 4)}
+    assert not swaps(fleet)
+
+
+def test_a_swap_that_gains_nothing_is_listed_only_on_the_way_to_one_that_does():
+    fleet = {"wide": mirroring(1, 1, 1, 1), "a": Profile({1: 1}, 1.0, WORK)}
+    assert not swaps(fleet)
+    found = swaps(fleet | {"b": Profile({3: 1}, 1.0, WORK)})
+    assert [it.moves[0].forecast_s for it in found[:2]] == pytest.approx([3.7, 1.9])
+    assert [it.restarts for it in found[:2]] == [2, 1]

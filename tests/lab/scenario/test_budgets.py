@@ -68,15 +68,27 @@ def test_the_best_fixed_setting_keeps_to_each_owners_terms(tmp_path):
     assert {(it.job, it.setting.can_harm) for it in steps} == {("a", False), ("b", True)}
 
 
-def test_a_snapshot_of_a_running_fleet_foretells_the_rest_of_its_run(tmp_path):
-    terms = {"packed_bits": 6}, {"min_bits": 2.7}, {"pin": [32, 1]}, {"pods": [1]}
-    terms += ({"mirror": True, "workers": 5, "pod_sizes": [4, 1]},)
+UNEVEN = {"mirror": True, "workers": 5, "pod_sizes": [4, 1]}
+UNLIKE = {"packed_bits": 6}, {"min_bits": 2.7}, {"pin": [32, 1]}, {"pods": [1]}
+
+
+@pytest.mark.parametrize(
+    ("terms", "network"),
+    [
+        ((*UNLIKE, UNEVEN | {"rest": True}), {}),
+        ((UNEVEN, UNEVEN | {"rest": True, "pods": [1, 0]}), {"spine": "10 MB/s"}),
+        (({}, {}), {"monitor": False}),
+        (({"gradient": "1 MB"},), {"round_trip": "600 ms"}),
+    ],
+)
+def test_a_snapshot_of_a_running_fleet_foretells_the_rest_of_its_run(tmp_path, terms, network):
     jobs = [it | {"name": str(number), "max_steps": 200} for number, it in enumerate(terms)]
-    events, taken = [], []
-    simulation = Simulation(loaded(tmp_path, *jobs), "joint", events.append)
+    events, taken, network = [], [], {"spine": "1 GB/s"} | network
+    simulation = Simulation(loaded(tmp_path, *jobs, network=network), "joint", events.append)
     clock = simulation.world.clock
     clock.at(100, lambda: taken.append(fleet_status(simulation.control.controller, clock.now)))
     simulation.run()
     foretold = results(simulate(loaded(tmp_path, **snapshot(taken[0], 1)), "joint")).jobs
     rest = {job.name: job.time_to_loss_s - 100 for job in results(events).jobs}
-    assert {job.name: job.time_to_loss_s for job in foretold} == pytest.approx(rest, rel=0.1)
+    error = 0.1 if network.get("monitor", True) else 0.2
+    assert {job.name: job.time_to_loss_s for job in foretold} == pytest.approx(rest, rel=error)

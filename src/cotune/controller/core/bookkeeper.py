@@ -30,6 +30,8 @@ class Bookkeeper:
         self.recent: deque[Measurement] = deque(maxlen=_RECENT_STEPS)
         self._quoted: tuple[float, Setting | None] = (-inf, None)
         self._advised_s = 0.0
+        # As in `Assessment`.
+        self.free_rate: float | None = None
         # Of its lead: the generation, how far the leader's clock is ahead, and when that was seen.
         self._clocks = (0, inf, 0.0)
 
@@ -69,6 +71,7 @@ class Bookkeeper:
         own = prices.get((setting, False) if is_forecast else (plain, True))
         tuned = prices.get((assessments[0].setting if is_forecast and own else setting, False))
         self.account.work = next((it.work for it in assessments if it.work), self.account.work)
+        self.free_rate = next((it.free_rate for it in assessments if it.work), self.free_rate)
         if own and tuned:
             is_same = tuned.setting == own.setting and tuned.sent_bytes >= _WHOLE * own.sent_bytes
             self.account.quote = Quote(tuned if is_same else own, tuned, is_forecast)

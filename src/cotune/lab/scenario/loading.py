@@ -8,7 +8,7 @@ from typing import Any, cast, get_args
 from msgspec.structs import replace
 
 from cotune.controller.core.admission import spec_fault
-from cotune.core.configuration import FULL_BITS, HALF_BITS, TWIN, Setting
+from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, REST, TWIN, Setting
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import read_toml, suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
@@ -154,8 +154,8 @@ class _Loader:
             ),
             **fields,
         )
-        whole = job.recording.with_mirroring() if table.mirror and not pin else job.recording
-        whole = whole.with_mirroring((TWIN,)) if table.twins and not pin else whole
+        landings = (MIRROR,) * table.mirror + (REST,) * table.rest + (TWIN,) * table.twins
+        whole = job.recording.with_mirroring(landings) if landings and not pin else job.recording
         in_one_pod = whole.in_one_pod if job.workers > 1 else whole.on_one_worker
         job = replace(job, recording=whole.across_pods if len(job.pods_used) > 1 else in_one_pod)
         coded = [run for run in job.recording.runs if run.setting.form and run.sent_bits]

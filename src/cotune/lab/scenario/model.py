@@ -101,7 +101,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
         """With a target, it stands for a script that has given `max_accumulation`."""
         usual = None if self.max_steps else DEFAULT_MAX_ACCUMULATION
         kinds = {run.setting.kind for run in self.recording.runs}
-        mirrors = any(kind.keeps_off_spine and not kind.predicts for kind in kinds)
+        mirrors = any(kind.repeats_compute and not kind.predicts for kind in kinds)
         return Limits(
             target="none" if self.max_steps else "held-out" if self.averages else "training",
             has_budget=bool(self.max_steps),

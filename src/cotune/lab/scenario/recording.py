@@ -13,7 +13,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from cotune.core.configuration import FULL_BITS, MIRROR, REST, Landing, Setting
+from cotune.core.configuration import FULL_BITS, MIRROR, Landing, Setting
 
 
 class Row(NamedTuple):
@@ -145,7 +145,7 @@ class Recording(Struct, frozen=True, dict=True):
             runs[setting] = replace(run, setting=setting)
         return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
 
-    def with_mirroring(self, landings: tuple[Landing, ...] = (MIRROR, REST)) -> "Recording":
+    def with_mirroring(self, landings: tuple[Landing, ...] = (MIRROR,)) -> "Recording":
         """A mirrored, rested or twinned step trains as the most precise sum of floats does."""
         sums = [run for run in self.in_one_pod.runs if not run.setting.can_harm]
         finest = {run.setting.accumulation: run for run in sorted(sums, key=lambda it: it.setting)}

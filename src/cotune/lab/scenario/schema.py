@@ -37,7 +37,7 @@ MAX_ROUND_TRIP_S = 1.0
 
 REPLAY_KEYS = (
     *("gradient", "matrices", "compute", "compute_jitter", "max_steps", "packed_bits", "pin"),
-    *("loss_noise", "averages", "mirror", "twins", "rate", "overlap", "codec_speed"),
+    *("loss_noise", "averages", "mirror", "rest", "twins", "rate", "overlap", "codec_speed"),
 )
 
 
@@ -179,6 +179,7 @@ class JobTable(Table):
     loss_noise: Annotated[Number, Field(ge=0)] = 0.02
     averages: bool = False
     mirror: bool = False
+    rest: bool = False
     twins: bool = False
     rate: Annotated[Trend, AnyCase] = "holds"
     overlap: Fraction = 0.0

@@ -77,6 +77,7 @@ def assess(
         is_extrapolated=believed_s > UNTRIED_ERROR * least_s,
         is_baseline=True,
         work=timing.in_one_pod(plain, belief.spec) if timing.is_measured else None,
+        free_rate=float(free[uses > 0].min()) if uses.any() else None,
     )
     return [*found, baseline]
 
