@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from itertools import pairwise
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,6 +20,8 @@ _SPIKE_MARGIN, _PATIENCE_S = 1.5, (2.0, 30.0)
 _SPIKES_FORGOTTEN_S = 300.0
 # Jobs leave and rejoin a link for nothing, so where they may, only spikes this short are averaged.
 _SHORT_SPIKE_S = 5.0
+# But a fleet moves a tenth at a time, so it would only chase so many turns this close together.
+_QUICK_TURNS, _QUICK_TURN_S = 4, 12.0
 _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
 _USUAL_FREE_SHARE, _LEAST_FREE_SHARE = 0.25, 0.003
@@ -43,8 +46,9 @@ class _Moves:
         self._share, self._least = share, share_of_link * capacity
         # The (time, free capacity) of samples, as far back as its patience goes.
         self._recent: deque[tuple[float, float]] = deque()
-        # The last move: where to, and which way. And when it last turned, and the time before.
-        self._moved_to, self._way, self._turns = math.inf, 0, (-math.inf, -math.inf)
+        # The last move: where to, and which way. And when it has lately turned.
+        self._moved_to, self._way = math.inf, 0
+        self._turns = deque([-math.inf] * _QUICK_TURNS, _QUICK_TURNS)
 
     def spike_s(self, now: float, free: float) -> float:
         """Of one that this sample ends, or 0. It is the shorter of two spells between turns."""
@@ -52,11 +56,17 @@ class _Moves:
             self._moved_to = free
         way, spell_s = self._side(free, self._moved_to), 0.0
         if way and way != self._way:
-            before, last = self._turns
-            spell_s, self._turns = min(now - last, last - before), (last, now)
+            *_, before, last = self._turns
+            spell_s = min(now - last, last - before)
+            self._turns.append(now)
         if way:
             self._moved_to, self._way = free, way
         return spell_s
+
+    def shortest_followed_s(self, now: float) -> float:
+        """Of the spells of load that jobs leave or rejoin the link for."""
+        spells_s = (b - a for a, b in pairwise([*self._turns, now]))
+        return _QUICK_TURN_S if all(it < _QUICK_TURN_S for it in spells_s) else _SHORT_SPIKE_S
 
     def follow(self, now: float, free: float, spike_s: float, memory: LinkMemory) -> None:
         """Starts the level anew, if the free capacity has left it for longer than spikes do."""
@@ -128,9 +138,9 @@ class LinkForecast:
 
     def _observe(self, now: float, seconds: float, free: float) -> None:
         memory, kept = self.memory, math.exp(-seconds / _SPIKES_FORGOTTEN_S)
-        most_s = _SHORT_SPIKE_S if self.may_be_left else _PATIENCE_S[1]
         small = kept * memory.spike_s, self._small.spike_s(now, free)
         large = kept * memory.large_spike_s, self._large.spike_s(now, free)
+        most_s = self._large.shortest_followed_s(now) if self.may_be_left else _PATIENCE_S[1]
         memory.spike_s, memory.large_spike_s = (
             max((each for each in spells if each < most_s), default=0.0)
             for spells in (small, large)
