@@ -50,6 +50,9 @@ _MOST_DISTANCE = 0.9
 _MISS = 1.1
 # A bounded coder's first so many steps take more bits.
 _WARY_ROUNDS = 10
+# Any model packs into so many bits, but only sums can show that, and the first few are not packed.
+# A job that keeps off the link would never make those, if it counted on 16.
+_PACKED_BITS, _UNPACKED_ROUNDS = 11.0, 6
 # A mirrored step that sent so many bits a value had to sum. The cause may pass, so that is
 # forgotten over so many rounds of other kinds.
 _LEAST_REDONE_BITS, _REDONE_ROUNDS = 2.0, 200
@@ -322,6 +325,13 @@ class Timing(Struct, array_like=True):
             # A new sender is wary, and a rung that is left for that is never measured again.
             is_new = rung in BOUNDED_RUNGS and mean.count < _WARY_ROUNDS and mean.value < HALF_BITS
             return min(mean.value, 2 * rung) if is_new else mean.value
+        has_kept_off = self.off_spine_s.count or self.twinned.count
+        if (
+            rung == HALF_BITS
+            and has_kept_off
+            and self.pod_s.get(rung, Mean()).count < _UNPACKED_ROUNDS
+        ):
+            return _PACKED_BITS
         seen = {bits: mean.value for bits, mean in self.sent_bits.items()}
         if rung in BOUNDED_RUNGS and (alike := seen.keys() & BOUNDED_RUNGS.keys()):
             nearest = min(alike, key=lambda bits: abs(math.log(bits / rung)))
