@@ -1,3 +1,5 @@
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -182,5 +184,38 @@ def test_the_jobs_that_gain_most_for_a_byte_get_the_link(tmp_path):
 
 @pytest.mark.parametrize(("sizes", "landing"), [([3, 1], "rest"), ([2, 2], "mirror")])
 def test_only_uneven_pods_rest(tmp_path, sizes, landing):
-    _, (job,) = run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": sizes}])
+    _, (job,) = run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": sizes, "rest": True}])
     assert stays(job)[-1].landing == landing
+
+
+def test_a_fleet_does_not_chase_waves_that_are_too_quick_for_it(tmp_path):
+    loads = [(at, 0.98 if at % 14 else 0.1) for at in range(0, 200, 7)]
+    _, jobs = run(tmp_path, loads, [{"count": 10, "max_steps": 450}])
+    late = [[it.setting for at, it in job.versions if 45 < at < 73] for job in jobs]
+    assert sum(len(set(each)) > 1 for each in late) <= 2
+
+
+def ceiling_at(job, time):
+    return [it.grant.ceiling for at, it in job.versions if at < time][-1]
+
+
+@pytest.mark.parametrize("sender", [{"mirror": False}, {}])
+def test_under_a_cap_a_sender_gets_what_the_jobs_that_mirror_can_spare(tmp_path, sender):
+    groups = {"count": 5, "gradient": "20 MB", "max_steps": 400}, sender | {"max_steps": 400}
+    _, (*lenders, job) = run(tmp_path, [(0, 0.0)], groups, fleet_cap="30 MB/s")
+    assert [ceiling_at(it, 40) for it in lenders] == pytest.approx([1.25e6] * 5, rel=0.15)
+    assert 20e6 < ceiling_at(job, 40) <= 23.75e6 and stays(job)[-1] == PACKED
+
+
+def test_a_job_sends_only_once_it_has_got_back_what_it_lent(tmp_path):
+    groups = {"count": 5, "max_steps": 300}, {"mirror": False, "max_steps": 150}
+    _, (*jobs, _) = run(tmp_path, [(0, 0.0)], groups, fleet_cap="30 MB/s")
+    pairs = [pair for job in jobs for pair in pairwise(it for _, it in job.versions)]
+    returns = [old for old, new in pairs if old.setting == MIRRORED != new.setting]
+    assert returns and all(it.grant.ceiling > 10e6 for it in returns)
+
+
+def test_a_job_whose_checkpoints_cross_the_spine_lends_nothing(tmp_path):
+    groups = {"count": 5, "gradient": "20 MB", "max_steps": 200}, {"mirror": False}
+    _, (*jobs, _) = run(tmp_path, [(0, 0.0)], groups, fleet_cap="30 MB/s", store_pod=0)
+    assert all(ceiling_at(it, 25) > 4e6 for it in jobs)

@@ -25,6 +25,7 @@ from cotune.tuning.planning.board import AS_WRITTEN, RULED_OUT, Board, JobEntry,
 from cotune.tuning.planning.checks import due_check
 from cotune.tuning.planning.forecast import LinkMemory
 from cotune.tuning.planning.granting import Granter
+from cotune.tuning.planning.loans import Loans
 from cotune.tuning.planning.network import LONG_CROSSING_S, Network, Traffic
 from cotune.tuning.planning.planner import Move, Planner
 from cotune.tuning.policy import Assessment, Decision, JobView
@@ -66,7 +67,7 @@ class SearchPolicy:
 
     def retire(self, now: float, job: str) -> None:
         if job in self._beliefs:
-            self._granter.shares.remove(self._beliefs[job].spec)
+            self._granter.remove(self._beliefs[job].spec)
             self._knowledge.retire(job)
             del self._seats[job]
             self._newcomers.pop(job, None)
@@ -256,11 +257,13 @@ class SearchPolicy:
 
     def _follow(self, board: Board, jobs: Mapping[str, JobView]) -> None:
         """Put on the board what each job has really been given."""
+        board.loans = Loans.of(self._fleet, board.uses, [jobs.get(it.name) for it in board.seats])
         for row, seat in enumerate(board.seats):
             board.choice[row] = self._beliefs[seat.name].default
             if view := jobs.get(seat.name):
                 given = view.pending or view.current
-                grid, setting = seat.grid, given.setting
+                grid, setting = seat.grid, self._granter.planned(view)
+                board.is_sending[row] = not given.setting.kind.keeps_off_spine
                 alike = setting if setting in grid.index else nearest(grid.settings, setting)
                 board.choice[row] = grid.index[alike]
                 board.ceiling[row] = given.grant.ceiling

@@ -203,6 +203,10 @@ class Links:
         pods = (pod for pod in self._capped(spec) if not self._is_passed(pod))
         return {pod: len(self._use[pod].sharing) for pod in pods}
 
+    def share(self, job: Job, spec: JobSpec) -> float | None:
+        """As in `JobView`."""
+        return self._fair(job, spec) if self.caps and self._capped(spec) else None
+
     def lets_widen(self, job: Job) -> bool:
         """Whether a launch that uses less than its part of the grant may now use all of it."""
         spec = job.latest.spec

@@ -113,7 +113,8 @@ class Tuner:
         cuts, moved = self._links.cuts(), Counter[int]()
         by_gain = sorted(cuts, key=lambda job: cuts[job] - job.granted)
         cuts = {job: cuts[job] for job in by_gain if self._takes_turn(now, job, moved)}
-        for each in views.values():
+        for name, each in views.items():
+            each.share = self._links.share(self._jobs[name], each.spec)
             gives_way = moved and any(moved[pod] for pod in self._most_moves(each.spec))
             each.changeable &= not (gives_way or self.turns.are_taken(now, each.spec))
         for decision in self.policy.plan(now, views) if searches else ():

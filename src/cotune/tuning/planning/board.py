@@ -12,6 +12,7 @@ from cotune.tuning.learning.timing import is_free
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.planning import queueing
 from cotune.tuning.planning.damping import Momentum
+from cotune.tuning.planning.loans import Loans
 
 # Added to the cost of a setting that is ruled out, so that it is taken only if all others are.
 RULED_OUT = 1e3
@@ -79,6 +80,10 @@ class Board:
         self.shares = np.zeros_like(self.uses)
         self.progress_left, self.floor, self.recipe_work_s = np.zeros((3, len(seats)))
         self.ceiling = np.full(len(seats), np.inf)
+        self.sends, self.lends = np.zeros((2, *shape), dtype=bool)
+        self.loans: Loans | None = None
+        # Whether each job's ceiling is one that it has been given to send at.
+        self.is_sending = np.ones(len(seats), dtype=bool)
         # What a second of each job's time is worth.
         self.value = np.full(len(seats), 1 / len(seats))
         # The setting that each job has been given, and its owner's, as indices into its grid.
@@ -94,6 +99,8 @@ class Board:
         self.log_rounds[cells], self.sent_bytes[cells] = outlook.log_rounds, outlook.sent_bytes
         self.own_s[cells], self.hidden_s[cells] = outlook.own_s, outlook.hidden_s
         self.exposed[cells] = outlook.exposed
+        self.sends[cells] = ~seat.grid.keeps_off
+        self.lends[cells] = seat.grid.keeps_off & ~seat.grid.rests
         self.charges[cells] = outlook.reluctance + outlook.switching + seat.barred()
         self.progress_left[row] = outlook.progress_left
         self.recipe[row], self.recipe_work_s[row] = outlook.recipe, outlook.recipe_work_s
@@ -103,8 +110,21 @@ class Board:
 
     @property
     def keeping_off(self) -> Mask:
-        pairs = zip(self.seats, self.choice.tolist(), strict=True)
-        return np.array([seat.grid.keeps_off[index] for seat, index in pairs])
+        return ~self.roles[0]
+
+    @property
+    def roles(self) -> tuple[Mask, Mask]:
+        """Which jobs send, and which could lend."""
+        chosen = np.arange(len(self.seats)), self.choice
+        return self.sends[chosen], self.lends[chosen]
+
+    def planned_ceilings(self) -> Reals:
+        """A sender counts on no loan that has yet to come."""
+        if not (loans := self.loans):
+            return self.ceiling
+        due = loans.ceilings(*self.roles)
+        due = np.where(self.is_sending, np.minimum(due, self.ceiling), due)
+        return np.where(loans.takes_part, due, self.ceiling)
 
     def chosen(self, table: Reals) -> Reals:
         """Each job's entry at its present setting."""
@@ -120,7 +140,7 @@ class Board:
             self.value,
             pace,
             self.floor,
-            self.ceiling,
+            self.planned_ceilings(),
             self.chosen(self.exposed),
         )
         congestion = queueing.solve(demand, self.shares)

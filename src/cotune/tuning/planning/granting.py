@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cotune.core.configuration import Grant, Reason, Setting
-from cotune.core.jobs import FleetSpec
+from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.tuning.arrays import Reals
 from cotune.tuning.grants import GRANT_TOLERANCE, FairGrants, is_stale
 from cotune.tuning.learning.belief import Belief
@@ -32,6 +32,18 @@ class Granter:
         # The priority of a job that mirrors. Its few bytes delay nobody.
         self.of_votes = _HIGHEST if ranked else 1.0
         self.shares = FairGrants(fleet, ())
+        # The moves of jobs that mirror on until they have got back what they lent.
+        self._returns: dict[str, tuple[Setting, Reason]] = {}
+
+    def remove(self, spec: JobSpec) -> None:
+        self.shares.remove(spec)
+        self._returns.pop(spec.name, None)
+
+    def planned(self, view: JobView) -> Setting:
+        given = (view.pending or view.current).setting
+        if view.pinned or not given.kind.repeats_compute:
+            self._returns.pop(view.spec.name, None)
+        return self._returns.get(view.spec.name, (given,))[0]
 
     def decisions(
         self,
@@ -46,12 +58,18 @@ class Granter:
         is_ranked = self._ranked * ~(fits | (keeps_off := board.keeping_off))
         ranks = priorities(board.value, board.chosen(board.sent_bytes) * is_ranked)
         ranks[keeps_off] = self.of_votes
+        loans = board.loans
+        ceilings = loans.due(*board.roles) * loans.takes_part if loans else 0 * ranks
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]
             # A version that is pending when a job diverges carries its setting into the restart.
             if not view or not view.changeable or belief.memory.first_skipped:
                 continue
-            held, reason = view.current, moves.get(seat.name)
+            held, reason, due = view.current, moves.get(seat.name), self.shares.of(view.spec)
+            if ceiling := float(ceilings[row]):
+                ceiling += held.grant.stranded
+                due = Grant(ceiling, min(due.floor, ceiling))
+            reason = self._released(view, board.setting(row), reason, ceiling)
             setting = view.pinned or (board.setting(row) if reason else held.setting)
             grant = held.grant
             # Until a job has left a setting that blew its loss up, the way back stays open.
@@ -61,12 +79,26 @@ class Granter:
             if reason is None and risky != held.risky:
                 reason = _on_trial(setting) if risky else _kept(held.setting)
             if view.spec.mode != "observe" and (reason or regrants < _MOST_REGRANTS):
-                grant = _regrant(planner.budget, row, grant, self.shares.of(view.spec), priority)
+                grant = _regrant(planner.budget, row, grant, due, priority)
             if reason is None and grant is not held.grant:
                 reason, regrants = _explain(held.grant, grant), regrants + 1
             if reason:
                 barred = belief.hazards.failed
                 yield Decision(seat.name, setting, grant, reason, risky, "evidence", undo, barred)
+
+    def _released(
+        self, view: JobView, setting: Setting, reason: Reason | None, ceiling: float
+    ) -> Reason | None:
+        """A sum at what a lender keeps could take minutes, and no raise would reach it."""
+        _, earlier = self._returns.pop(view.spec.name, (None, None))
+        held, reason = view.current, reason or earlier
+        if not reason or setting == held.setting:
+            return None
+        returns = held.setting.kind.repeats_compute and not setting.kind.keeps_off_spine
+        if returns and held.grant.ceiling < ceiling * (1 - GRANT_TOLERANCE):
+            self._returns[view.spec.name] = setting, reason
+            return None
+        return reason
 
 
 def priorities(value: Reals, sent_bytes: Reals) -> Reals:

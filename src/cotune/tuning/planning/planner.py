@@ -30,7 +30,7 @@ class Planner:
     def __init__(self, board: Board, capacity: Reals, priced: bool) -> None:
         self.board = board
         self.capacity, self._priced = capacity, priced
-        self.congestion = board.congestion(capacity)
+        self._settle()
         self.budget = MoveBudget(board.uses)
         self._is_new = np.zeros(len(board.seats), bool)
 
@@ -106,7 +106,13 @@ class Planner:
         return Move(row, old, gain)
 
     def _costs(self, rows: slice) -> Reals:
-        return self.board.costs(self.congestion.pace, self._priced * self.congestion.price, rows)
+        costs = self.board.costs(self.congestion.pace, self._priced * self.congestion.price, rows)
+        return np.asarray(costs + self._dilution[rows, None] * ~self.board.lends[rows])
 
     def _settle(self) -> None:
-        self.congestion = self.board.congestion(self.capacity)
+        board = self.board
+        self.congestion = board.congestion(self.capacity)
+        self._dilution = np.zeros(len(board.seats))
+        if board.loans and self._priced:
+            harm = self.congestion.ceiling_cost * board.roles[0]
+            self._dilution = board.loans.dilution(*board.roles, harm) / board.value

@@ -45,6 +45,8 @@ class Congestion(NamedTuple):
     round_s: Reals
     # Jobs by links: how far each link is what the job waits for. Rows sum to at most 1.
     blame: Reals
+    # For each job: what an e-fold less ceiling would cost it.
+    ceiling_cost: Reals
 
 
 def round_time(
@@ -92,7 +94,8 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
     harm = blame * yielding * (demand.value * exposed)[:, None] * (1 - follows) / stretch
     # A job's own part is left out of each sum: it weighs its own waiting directly.
     link_price = (harm.sum(axis=0) - harm) / (give + follows)
-    return Congestion(shares, pace, (link_price * paces).sum(axis=1), round_s, blame)
+    price, ceiling_cost = (link_price * paces).sum(axis=1), demand.value * exposed
+    return Congestion(shares, pace, price, round_s, blame, ceiling_cost * (pace > link_pace))
 
 
 def _eighth_power(values: Reals) -> Reals:
