@@ -104,12 +104,13 @@ class Generation:
         self._applying = asyncio.Lock()
         self._pod = PodRound(context, self._rounds)
         self._streaming = Streaming(context, self._rounds, self._pod, self._applying)
+        self._twinning = Twinning(context, self._rounds)
         self._kinds: dict[StepKind, Stepping] = {
             SUMMED: Summing(context, self._rounds),
             STREAMED: self._streaming,
             RESTED: Summing(context, self._rounds),
             MIRRORED: Mirroring(context, self._rounds),
-            TWINNED: Twinning(context, self._rounds),
+            TWINNED: self._twinning,
         }
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
@@ -226,21 +227,29 @@ class Generation:
                     await rounds.until(lambda: not rounds.halting.may_lag)
                 if rounds.parcels.in_use:
                     await rounds.exchange.drained()
-        if context.has_rank_state and not rounds.halting.is_over:  # A link may come up again.
+        may_wait = self._may_wait_on if context.has_rank_state else self._awaits_twins
+        if (context.has_rank_state or may_wait(began)) and not rounds.halting.is_over:
             rounds.give_up_grant()
             self.awaits_word = True
-            while not rounds.halting.is_over and self._may_wait_on(began):
+            while not rounds.halting.is_over and may_wait(began):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_S):
                         await rounds.until(lambda: rounds.halting.is_over)
 
     def _may_wait_on(self, began: float) -> bool:
-        """One step of difference would send a job with `state` back."""
+        """One step of difference would send a job with `state` back. A link may come up again."""
         now, grace = self._clock(), self._placement.grace
         leaving_at = self._holdings.departure_began_at
         has_time = leaving_at == -math.inf or now < leaving_at + _DOUBT_SHARE * grace
         is_doubt_borne = self._rounds.is_in_doubt and has_time and now < began + LONGEST_WAIT_S
         return is_doubt_borne or now < began + _HALTING_SHARE * grace
+
+    def _awaits_twins(self, began: float) -> bool:
+        """They end long after their pod's vote, and a pod that gave up would fetch the state."""
+        rounds, most_s = self._rounds, _HALTING_SHARE * self._placement.grace
+        agreed = rounds.halting.agreed
+        is_due = agreed is not None and agreed <= self._twinning.last_step and not rounds.down
+        return is_due and self._clock() < began + min(2 * self.usual_step.seconds, most_s)
 
     def hear_of_leaver(self, held: Position) -> None:
         if self.training:

@@ -41,6 +41,12 @@ class Halting:
         return self.left_after is not None and self.applied < self.left_after
 
     @property
+    def agreed(self) -> int | None:
+        """The last step for which all have voted, once all have halted."""
+        everyone = self._side(without=None)
+        return everyone.voted if everyone else None
+
+    @property
     def is_over(self) -> bool:
         if self.left_after is not None:
             return not self.must_apply

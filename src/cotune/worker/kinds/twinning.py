@@ -68,6 +68,8 @@ class Twinning:
         self._open: Stamp | None = None
         # The trainer has yet to hear of a miss.
         self._missed = False
+        # That it has contributed to.
+        self.last_step = -1
         rounds.on_ballot = self._follow_up
 
     async def step(
@@ -82,6 +84,7 @@ class Twinning:
         own = await contribute(context, rounds, *given)
         contributed, gradient = rounds.clock(), context.trainer.gradient
         rounds.cast(own, digest)
+        self.last_step = stamp.step
         claim = _Claim(await digest_of(gradient), own.hint)
         claims = await self._swap_claims(trip, assignment, claim)
         claimed = rounds.clock()
