@@ -193,9 +193,8 @@ class Worker:
 
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            spec = toy_spec(
-                (32, 16), world.values, world.streams, world.mirrors, world.network.has_twins
-            )
+            kinds = {"mirrors": world.mirrors, "twins": world.network.has_twins}
+            spec = toy_spec(values=world.values, streams=world.streams, **kinds)
             if world.rests:
                 offered = (*spec.offered, *(Setting(32, it, landing=REST) for it in (1, 2)))
                 spec = replace(spec, offered=offered, harmless=offered)

@@ -16,7 +16,7 @@ from cotune.history.files import read_history
 from cotune.transport import mesh
 from cotune.worker import run_worker
 from cotune.worker.core.lanes import places_by_rank
-from cotune.worker.core.mirror import SUMS_DIFFER, UNLIKE
+from cotune.worker.core.mirror import MOST_AHEAD, SUMS_DIFFER, UNLIKE
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
 from tests.worker.test_one_trip import Alternating, Spine
@@ -99,7 +99,7 @@ def test_no_step_waits_for_a_trip_once_a_few_have_matched(monkeypatch, pods):
 
     asyncio.run(main())
     # Nothing crosses here until the lead stands still, which it does only when its window is full.
-    assert began_at[108] - began_at[40] == 2 * 68 // 17
+    assert began_at[109] - began_at[40] == 2 * 69 // (MOST_AHEAD + 1)
 
 
 @pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1], [0, 0, 0, 1, 2, 2]])

@@ -14,7 +14,8 @@ from cotune.worker.core.round import Decide, Send, Sequel, commit_of
 from cotune.worker.core.round_messages import Committed, Followed, Led, Objection, Owed, Ready
 
 # The lead is ahead by at most so many steps, seconds of compute, and bytes that a worker keeps.
-MOST_AHEAD, AHEAD_S, _KEPT_BYTES = 16, 1.5, 1 << 27
+# That hides a round trip. More steps were measured to gain nothing, and a fault loses them.
+MOST_AHEAD, AHEAD_S, _KEPT_BYTES = 2, 1.5, 1 << 27
 # Two mismatches within so many steps end mirroring.
 _REPEATED_WITHIN = 100
 SUMS_DIFFER = "its sum differs from that of the lead's pod"
