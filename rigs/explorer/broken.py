@@ -525,7 +525,7 @@ def mirrored_votes_not_resent() -> Build:
 
 
 def lanes_that_do_not_shrink() -> Build:
-    def own_twins(ranks: Any, _: Any, pods: Any) -> dict[int, tuple[int, ...]]:
+    def own_twins(ranks: Any, _: Any, pods: Any, _lanes: Any) -> dict[int, tuple[int, ...]]:
         index = {rank: pods[:rank].count(pods[rank]) for rank in ranks}
         return {rank: tuple(it for it in ranks if index[it] == index[rank]) for rank in ranks}
 

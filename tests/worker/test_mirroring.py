@@ -206,6 +206,42 @@ def test_pods_that_would_add_in_other_orders_do_not_mirror():
     assert not Plan(pods, 8, machine_of=[1, 1, 1, 1, 3, 3, 4, 4]).can_mirror
 
 
+@pytest.mark.parametrize("machines", [2, 16, 20])
+def test_pods_of_several_machines_mirror_after_a_loss_and_under_any_lead(machines):
+    ranks = range(16 * machines)
+    pods, machine_of = [rank // (8 * machines) for rank in ranks], [1 + it // 8 for it in ranks]
+    for lost in (), (0,), (len(ranks) - 3,), (0, len(ranks) - 3):
+        for lead in 1, 9:
+            left = [lead, *(it for it in ranks if it not in (lead, *lost))]
+            plan = Plan(pods, 8, left, machine_of)
+            # In a deep pod a machine's turn is fixed, so two losses may not match.
+            assert plan.can_mirror or (machines > 16 and len(lost) > 1)
+
+
+@pytest.mark.parametrize(
+    ("machines", "most_flat"),
+    [
+        ("aabbb cccddd", 16),
+        ("aaabbcc ddeefff", 16),
+        ("aaabb cccdddee", 16),
+        ("abbb cccdd", 16),
+        ("aaabbccddee fffggghhiijj", 2),
+    ],
+)
+def test_pods_of_unlike_machines_get_the_same_bits(monkeypatch, crossed, machines, most_flat):
+    monkeypatch.setattr("cotune.collective.core.plan.MAX_FLAT_GROUPS", most_flat)
+    pods = [pod for pod, its in enumerate(machines.split()) for _ in its]
+    named = zip(places(pods), machines.replace(" ", ""), strict=True)
+    placements = [msgspec.structs.replace(it, machine=name) for it, name in named]
+    trainers = [Rounding(rank, len(pods), 4, values=VALUES) for rank in range(len(pods))]
+
+    async def main():
+        await asyncio.gather(*map(run_worker, placements, [pinned()] * len(pods), trainers))
+
+    asyncio.run(main())
+    assert all(mirrored_steps(it) == [1, 2, 3, 4] for it in trainers) and max(crossed) < 1000
+
+
 def test_a_controller_of_0_5_1_is_offered_no_mirrored_setting():
     spec = pinned()
     landing = b',"mirror",'

@@ -33,7 +33,7 @@ class TreeAttempt:
     ) -> None:
         self.keeper, self._hash = keeper, 0
         self.stamp, self.post = stamp, Post(seat, stamp, courier)
-        self.reducer = PodReducer(self.post, spine.is_exact)
+        self.reducer = PodReducer(self.post, spine.is_exact, is_mirrored=bool(keeper))
         if keeper and keeper.lane is not None:
             self.reducer.gradient = keeper.lane
         self._seat, self._spine = seat, spine
@@ -117,8 +117,6 @@ class TreeAttempt:
     async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
         """Even one term is added to 0, so that no -0 tells it from a sum with idle workers."""
         seat, chunk = self._seat, duty.chunk
-        by_rank = dict(zip((seat.rank, *duty.children), terms, strict=True))
-        terms = [by_rank[rank] for rank in sorted(by_rank)]
         total, is_lane = terms[0], keeper.lane is not None
         if duty.children or not is_lane:
             total = self.post.take(4 * (chunk.stop - chunk.start), is_lent=False)

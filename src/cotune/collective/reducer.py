@@ -26,9 +26,13 @@ def is_dense(values: Values) -> bool:
 
 
 class PodReducer:
-    """One worker's part in one attempt. For each duty, call `reduce_scatter` and `all_gather`."""
+    """One worker's part in one attempt. For each duty, call `reduce_scatter` and `all_gather`.
 
-    def __init__(self, post: Post, is_exact: bool) -> None:
+    If it `is_mirrored`, the sum's bits must not depend on which workers do the adding.
+    """
+
+    def __init__(self, post: Post, is_exact: bool, is_mirrored: bool = False) -> None:
+        self._is_mirrored = is_mirrored
         self._post, buffers = post, post.seat.buffers
         self.gradient, self.result = buffers.gradient, buffers.result
         self.gathers = getattr(buffers, "gathers", True)
@@ -45,6 +49,8 @@ class PodReducer:
         terms: list[Payload] = [own.data]
         for child in duty.children:
             terms.append(await post.receive(Label(Kind.PARTIAL, child, rank, duty.number)))
+        if self._is_mirrored and duty.children:
+            terms = await self._in_order(duty, terms)
         if duty.parent is None:
             return terms
         payload, is_near = terms[0], duty.parent in post.seat.near
@@ -68,6 +74,20 @@ class PodReducer:
             if not np.may_share_memory(payload, out):
                 terms = [payload]
                 await post.work.add(chunk, add_up, terms, out, self._is_cold)
+
+    async def _in_order(self, duty: Duty, terms: list[Payload]) -> list[Payload]:
+        """One for each group, unless all are of this one."""
+        seat, chunk = self._post.seat, duty.chunk
+        order = seat.plan.pod(seat.rank).order
+        by_turn = dict(zip((order[it] for it in (seat.rank, *duty.children)), terms, strict=True))
+        groups: dict[int, list[Payload]] = {}
+        for (group, _), term in sorted(by_turn.items()):
+            groups.setdefault(group, []).append(term)
+        if len(groups) > 1 and len(near := groups[order[seat.rank][0]]) > 1:
+            total = self._room(chunk.stop - chunk.start, is_lent=False)
+            await self._post.work.add(chunk, add_up, near, total)
+            near[:] = [total.data]
+        return [term for group in groups.values() for term in group]
 
     def _partial(self, terms: list[Payload], own: Values) -> Payload:
         if len(terms) > 1 or own.itemsize > self._type.itemsize:

@@ -432,11 +432,11 @@ class Generation:
 
     def _assign(self, orders: Orders) -> Assignment:
         mirrors, rank = orders.mirrors and self._plan.can_mirror, self._placement.rank
-        ranks = self._plan.ranks
+        ranks, lanes = self._plan.ranks, self._plan.counterparts_in_sum if mirrors else ()
         if orders.mirrors and self._is_alone:  # It makes the very passes of an unbroken run.
             ranks, mirrors = tuple(dict.fromkeys((*ranks, *range(self._placement.workers)))), True
         work = ranks, orders.quotas, self._plan.pod_of, orders.sizes
-        assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors)
+        assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors, lanes=lanes)
         if mirrors and self._rounds.configuration.setting.kind.predicts:
             others = tuple(it for it in assignment.places(rank) if it != rank)
             assignment = replace(assignment, mirrors=False, twinned=True, predicts=others)

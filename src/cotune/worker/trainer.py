@@ -75,12 +75,20 @@ class Assignment(Struct, frozen=True):
     # To the script it is a summed step. This worker's twin is to predict these ranks' gradients.
     twinned: bool = False
     predicts: tuple[int, ...] = ()
+    # In either kind of step, the workers of each lane.
+    lanes: tuple[tuple[int, ...], ...] = ()
 
     def places(self, rank: int) -> tuple[int, ...]:
         """The ranks whose micro-batches it computes and tallies, in order: `quota` of each."""
-        if not self.mirrors:
-            return (rank,)
-        return places_by_rank(self.participants, self.quotas, self.pods)[rank]
+        return self.lane(rank) if self.mirrors else (rank,)
+
+    def lane(self, rank: int) -> tuple[int, ...]:
+        return places_by_rank(self.participants, self.quotas, self.pods, self.lanes)[rank]
+
+    def predictors(self, rank: int) -> list[int]:
+        """The other workers that have this rank's place in their lanes."""
+        lanes = places_by_rank(self.participants, self.quotas, self.pods, self.lanes)
+        return [other for other, lane in lanes.items() if rank in lane and other != rank]
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation

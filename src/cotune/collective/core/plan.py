@@ -64,11 +64,18 @@ class Pod:
         turns = zip_longest(*self.groups) if self._machines else [self.ranks]
         return tuple(rank for rank in chain.from_iterable(turns) if rank is not None)
 
+    @cached_property
+    def order(self) -> dict[int, tuple[int, int]]:
+        """Of each rank in a mirrored sum: its group's turn, and its own in that."""
+        by_size = sorted(map(sorted, self.groups), key=lambda group: (-len(group), group))
+        groups = enumerate(self.groups if self.is_deep else by_size)
+        return {rank: (turn, own) for turn, group in groups for own, rank in enumerate(group)}
+
     @property
-    def layout(self) -> tuple[tuple[int, int, bool], ...]:
-        """Equal for pods whose trees are alike, but for their ranks."""
-        index = {rank: n for n, rank in enumerate(sorted(self.ranks))}
-        return tuple((index[it], self._numbers[it], it in self._machines) for it in self.ranks)
+    def levels(self) -> tuple[int, tuple[int, ...]] | None:
+        """What decides how a deep pod's partial sums are nested."""
+        lone = (len(group) * (group[0] not in self._machines) for group in self.groups)
+        return (self.lanes, tuple(lone)) if self.is_deep else None
 
     def machine(self, rank: int) -> tuple[int, ...]:
         """The workers that share memory with `rank`, itself included."""
@@ -226,11 +233,22 @@ class Plan:
         return 0 < each <= max(MOST_KEPT_BYTES, MOST_KEPT_SHARE * self.gradient_bytes)
 
     @cached_property
+    def counterparts_in_sum(self) -> tuple[tuple[int, ...], ...]:
+        """For each worker of the smallest pod, those whose terms have its turn in their pods' sums.
+
+        It is empty unless every pod has one for each. Any other worker can then add zeros.
+        """
+        pods = self.pods.values()
+        by_turn = [{turn: rank for rank, turn in pod.order.items()} for pod in pods]
+        turns = min(by_turn, key=len).keys()
+        if len({pod.levels for pod in pods}) > 1 or any(turns - each.keys() for each in by_turn):
+            return ()
+        return tuple(tuple(each[turn] for each in by_turn) for turn in turns)
+
+    @property
     def can_mirror(self) -> bool:
         """Whether several pods would add their workers' gradients in the same order."""
-        pods = self.pods.values()
-        is_flat = all(len(pod.groups) == 1 for pod in pods)
-        return len(pods) > 1 and (is_flat or len({pod.layout for pod in pods}) == 1)
+        return len(self.pods) > 1 and bool(self.counterparts_in_sum)
 
     def next_hop(self, rank: int, target: int, chunk: int) -> int:
         if self.pod_of[rank] == self.pod_of[target]:

@@ -27,7 +27,6 @@ from cotune.core.labels import Kind, Label
 from cotune.transport.segments import shared_zeros
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
-from cotune.worker.core.lanes import predictors
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.kinds.step import Decided, contribute, decide
 from cotune.worker.kinds.summing import Summing
@@ -118,7 +117,7 @@ class Twinning:
         self, trip: Trip, assignment: Assignment, own: _Claim
     ) -> dict[int, _Claim]:
         rank, ranks = self._rank, assignment.predicts
-        for taker in predictors(assignment.participants, assignment.quotas, assignment.pods, rank):
+        for taker in assignment.predictors(rank):
             trip.send(Label(Kind.CLAIM, rank, taker), _encode(own))
         return {it: _decode_claim(await trip.receive(Label(Kind.CLAIM, it, rank))) for it in ranks}
 
