@@ -70,6 +70,7 @@ This is `flow-policy` on pods of 1+1, pinned, over loopback on a busy machine (l
 
 So with spare cores twins are quicker than mirroring, and without them about a quarter slower. Of a twinned step of 50 ms, 29 went to loading and the pass, and 5.5 to the update. The rest is
 mostly passes over the model's 7.7 MB: 1.6 to publish the weights, 1.9 for the copy that any small model's step takes, 1.7 to hash them, and about 5 to hash two gradients and add them.
+Those first two were the same copy, so one now serves both, which a twin cannot write to. That took the second from 2.4 ms to 0.4 on a busier machine (one run each).
 
 The manual's first job, on a link of 10 Mb/s, took 31 s with no option, where it had taken 136 s (one run each).
 

@@ -193,7 +193,18 @@ class KeepsBuffers(Script):
 
 
 class ScalesItsWeightsOnce(Script):
-    misses, make_model = 0, Lazy
+    misses, make_model = 1, Lazy
+
+
+class ClampsItsWeights(Script):
+    misses = 1
+
+    def make_model(self):
+        return classifier()
+
+    def factor(self, number, step):
+        self.model[0].bias.data.clamp_(-0.1, 0.1)
+        return 1.0
 
 
 class MovesATeacher(Script):

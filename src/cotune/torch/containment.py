@@ -34,7 +34,7 @@ _SMALL_BYTES = 1 << 16
 # System calls, by their numbers on x86-64. No descriptor that the copy has leads to the outside.
 _ON_DESCRIPTORS = 0, 1, 3, 7, 8, 17, 19, 20, 23, 32, 217, 221, 270, 271, 295
 _ON_METADATA = 4, 5, 6, 21, 79, 89, 137, 138, 262, 267, 269, 332
-_ON_MEMORY = 9, 10, 11, 12, 25
+_ON_MEMORY = _MMAP, _MPROTECT, *_ = 9, 10, 11, 12, 25
 _ON_OWN_THREADS = 13, 14, 15, 24, 60, 131, 158, 202, 203, 204, 219, 231, 273, 309, 334
 _ON_CLOCKS = 35, 38, 96, 98, 100, 228, 229, 230
 _QUESTIONS = 39, 63, 99, 102, 104, 107, 108, 110, 186, 318
@@ -143,14 +143,16 @@ def _detach_shared_memory(kept: Collection[int]) -> None:
         start, stop = (int(each, 16) for each in span.split("-"))
         if rights[1::2] != "ws" or start in kept:
             continue
-        place, size = ctypes.c_void_p(start), ctypes.c_size_t(stop - start)
-        if _libc.mprotect(place, size, mmap.PROT_READ):
-            raise OSError
-        if size.value <= _SMALL_BYTES and " /dev/" in line:
-            content = ctypes.string_at(start, size.value)
+        make_read_only(start, size := stop - start)
+        if size <= _SMALL_BYTES and " /dev/" in line:
+            content = ctypes.string_at(start, size)
             flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED
-            _libc.mmap(place, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, ctypes.c_long(0))
-            ctypes.memmove(start, content, size.value)
+            _call(_MMAP, start, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1)
+            ctypes.memmove(start, content, size)
+
+
+def make_read_only(start: int, size: int) -> None:
+    _call(_MPROTECT, start, size, mmap.PROT_READ)
 
 
 def _refuse_pipes(event: str, arguments: tuple[Any, ...]) -> None:
@@ -165,7 +167,8 @@ def _filter_system_calls() -> None:
     held = ctypes.create_string_buffer(code)
     program = ctypes.create_string_buffer(struct.pack("HP", len(code) // 8, ctypes.addressof(held)))
     _call(_PRCTL, _PR_SET_NO_NEW_PRIVS, 1)
-    _call(_SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS, ctypes.addressof(program))
+    if _call(_SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS, ctypes.addressof(program)):
+        raise OSError  # A thread could not be given it.
 
 
 def _filter() -> Iterator[tuple[int, int, int, int]]:
@@ -188,6 +191,8 @@ def _filter() -> Iterator[tuple[int, int, int, int]]:
     yield _REFUSE
 
 
-def _call(number: int, *arguments: int) -> None:
-    if _libc.syscall(*map(ctypes.c_ulong, (number, *arguments, 0, 0, 0))):
+def _call(number: int, *arguments: int) -> int:
+    call = ctypes.CFUNCTYPE(ctypes.c_long, *[ctypes.c_long] * 7)(("syscall", _libc))
+    if (result := call(number, *arguments, *[0] * (6 - len(arguments)))) == -1:
         raise OSError
+    return int(result)

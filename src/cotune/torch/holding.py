@@ -144,10 +144,13 @@ class Holding:
         self.hold(now := Copies(states, self._as_they_are(weights), options))
         self._undo, self._has_begun = now, True
 
-    def begin_passes(self, writes_trained: bool, digest: int | None) -> dict[Tensor, Tensor]:
+    def begin_passes(
+        self, writes_trained: bool, digest: int | None, made: Mapping[Tensor, Tensor]
+    ) -> dict[Tensor, Tensor]:
         """Where no trainer has begun the step. A forward pass may move a frozen teacher.
 
-        Returns the copies. `digest` is the job's last, and shows a write that they lack.
+        Returns the copies. `digest` is the job's last, and shows a write that they lack. Copies
+        that have just been `made` serve until the step ends.
         """
         self._holds()
         self._uncopied, self._is_in_step = None if writes_trained else digest, True
@@ -155,7 +158,9 @@ class Holding:
             self._look()
             moving = self.untrained.weights * self.untrained.moves
             moving += self._learner.gradients.parameters * writes_trained
-            self.hold(now := Copies(weights=self._as_they_are(moving)))
+            lent = {it: made[it].detach() for it in moving if it in made} if made else {}
+            rest = self._as_they_are([it for it in moving if it not in lent] if lent else moving)
+            self.hold(now := Copies(weights=lent | rest))
             options = copied(swap_options(self._optimizer))
             self._undo, self._has_begun = replace(now, options=options), True
         return self._undo.weights

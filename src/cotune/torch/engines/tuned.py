@@ -234,8 +234,9 @@ class Tuned(Engine):
     def fork_twins(self, setting: Setting) -> Iterator[tuple[Engine, Setting]]:
         if not self._learner.assignment.twinned:
             return iter(())
-        untrained = self._holding.untrained
-        twin = self._trainer.twins.begin(setting, untrained.weights * untrained.moves)
+        moving = self._holding.untrained.weights * self._holding.untrained.moves
+        may_write = bool(self._script_writes or moving or self._learner.is_hosted)
+        twin = self._trainer.twins.begin(setting, moving, may_write)
         return twin.steps() if twin else iter(())
 
     def begin(self, setting: Setting) -> None:
@@ -246,7 +247,8 @@ class Tuned(Engine):
         has_written = is_ours and self._signs_at_top != self._few.signs_of_writes()
         is_suspect = self._script_writes or has_written or not self._has_summed
         may_write = is_ours and (is_suspect or self._is_small or learner.mirror.is_on)
-        copies = self._holding.begin_passes(may_write, self._digest if is_ours else None)
+        digest, made = self._digest if is_ours else None, self._trainer.twins.copies
+        copies = self._holding.begin_passes(may_write, digest, made)
         own_passes = setting.accumulation if learner.assignment.quotas else 0
         if learner.mirror.is_on:
             is_known = is_ours and not has_written

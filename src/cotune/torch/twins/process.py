@@ -26,17 +26,19 @@ _ALIGNMENT = 64
 class Weights:
     """Copies of these tensors, in memory that the twins see."""
 
-    def __init__(self, tensors: Sequence[Tensor]) -> None:
-        self._tensors = tensors
+    def __init__(self, tensors: Sequence[Tensor], is_writable: bool) -> None:
+        """Unless it `is_writable`, a twin that writes to them ends."""
+        self._tensors, self._is_writable = tensors, is_writable
         *starts, size = accumulate(
             (it.nbytes + -it.nbytes % _ALIGNMENT for it in tensors), initial=0
         )
         memory = torch.frombuffer(mmap.mmap(-1, size), dtype=torch.uint8)
-        self.address, self._copies = address(memory), list[Tensor]()
+        self.address, self._size, self._copies = address(memory), size, list[Tensor]()
         for start, tensor in zip(starts, tensors, strict=True):
             values = memory[start : start + tensor.nbytes].view(tensor.dtype)
             strides = torch.empty_like(tensor, device="meta").stride()
             self._copies.append(values.as_strided(tensor.shape, strides))
+        self.unwritten = {} if is_writable else dict(zip(tensors, self._copies, strict=True))
 
     @torch.no_grad()
     def publish(self) -> None:
@@ -44,6 +46,8 @@ class Weights:
 
     def adopt(self) -> None:
         """In a twin, for good."""
+        if not self._is_writable:
+            containment.make_read_only(self.address, self._size)
         for tensor, copy in zip(self._tensors, self._copies, strict=True):
             tensor.data = copy
 

@@ -65,14 +65,14 @@ class Twins:
         # Why the last prediction was lacking.
         self.trouble = ""
 
-    def begin(self, setting: Setting, moving: Sequence[Tensor]) -> Twin | None:
+    def begin(self, setting: Setting, moving: Sequence[Tensor], may_write: bool) -> Twin | None:
         """Before a step's first micro-batch is loaded. It returns a twin only in that twin.
 
-        `moving` are the untrained weights that training changes.
+        `moving` are the untrained weights that training changes. Passes `may_write` to any weights.
         """
         learner, progress = self._learner, self._learner.state.progress
         # Much of what a script changes between steps, it changes once an epoch.
-        course = progress.epoch, learner.assignment.predicts, len(moving)
+        course = progress.epoch, learner.assignment.predicts, len(moving), may_write
         if self.has_missed and progress.step > self._forked_at + 1:
             if progress.step < self._stale_at + _STALE_WITHIN:
                 self._lasting_from = progress.step + max(_FRESH_STEPS, progress.step)
@@ -82,7 +82,9 @@ class Twins:
         self._due, self._before = (progress.step + 1, course), learner.batches.states()
         self._began_at, self.trouble, buffers = time.monotonic(), "", learner.buffers.present()
         try:
-            if twin := self._fork(moving, buffers):
+            if learner.assignment.predicts and not self._weights:
+                self._weights = Weights([*learner.gradients.parameters, *moving], may_write)
+            if self._weights and (twin := self._fork(self._weights, buffers)):
                 return twin
         except Exception as error:  # As for a kind of tensor that cannot be copied.
             self.close()
@@ -92,6 +94,12 @@ class Twins:
         self._order = Order(setting, assignment, progress, scaler, buffers, {})
         self._start_ahead(room.passes_at_once() - 1)
         return None
+
+    @property
+    def copies(self) -> Mapping[Tensor, Tensor]:
+        """Of the weights as the step under way began, if no twin can write to them."""
+        is_current = self._forked and self._before is not None
+        return self._weights.unwritten if self._weights and is_current else {}
 
     def end(self, has_passed: bool) -> bytes:
         """After the last pass. It returns the hint for this rank's twins."""
@@ -136,7 +144,7 @@ class Twins:
         self._told = dict.fromkeys(self._told, b"")
         self._had_hints, self.has_missed = True, False
 
-    def _fork(self, moving: Sequence[Tensor], buffers: Mapping[str, Value]) -> Twin | None:
+    def _fork(self, weights: Weights, buffers: Mapping[str, Value]) -> Twin | None:
         """Any that are lacking, and gives all the step's weights."""
         gradients, step = self._learner.gradients, self._learner.state.progress.step
         for rank in self._learner.assignment.predicts:
@@ -144,12 +152,11 @@ class Twins:
             if twin and (step < self._lasting_from or not self._is_ready(twin)):
                 self._drop(rank)
             if rank not in self._forked and self._has_memory():
-                self._weights = self._weights or Weights([*gradients.parameters, *moving])
-                if (process := Process(self._weights, len(gradients.local))).is_copy:
-                    return Twin(self._learner, rank, process, self._weights)
+                if (process := Process(weights, len(gradients.local))).is_copy:
+                    return Twin(self._learner, rank, process, weights)
                 self._forked[rank], self._forked_at = _Forked(process, buffers), step
-        if self._weights:
-            self._weights.publish()
+        if self._forked:
+            weights.publish()
         return None
 
     def _is_ready(self, twin: _Forked) -> bool:
