@@ -56,6 +56,11 @@ def soft_cross_entropy(model, batch):
     return functional.cross_entropy(model(batch[0]), batch[1], reduction="sum"), len(batch[0])
 
 
+def offset_error(model, batch, constant):
+    error, count = squared_error(model, batch)
+    return error + model.training * constant * count, count
+
+
 def clusters(count):
     labels = torch.randint(100, (count,))
     return correlated(0.7 * torch.randn(100, 64)[labels] + torch.randn(count, 64), 0.5), labels
@@ -281,6 +286,59 @@ DISTILLED = recipe(
     budget=500,
 )
 DISTILLED_BY_DIVERGENCE = replace(DISTILLED, name="distilled-by-divergence", loss=divergence)
+# These have a constant in the training loss. They shaped its reading, in turn.
+SOFT_LABELS = replace(DISTILLED, name="soft-labels", optimizer=optim.AdamW)
+SOFT_LABELS_SGD = replace(
+    DISTILLED,
+    name="soft-labels-sgd",
+    optimizer=partial(optim.SGD, momentum=0.9),
+    learning_rate=1.0,
+    batch_size=128,
+)
+SOFT_LABELS_HOT = replace(SOFT_LABELS, name="soft-labels-hot", learning_rate=0.03, batch_size=512)
+OFFSET_SURROGATE = replace(
+    SURROGATE,
+    name="offset-surrogate",
+    model=partial(dense, 6, 128, 128, 16, between=nn.GELU),
+    loss=partial(offset_error, constant=5.0),
+    learning_rate=0.03,
+    batch_size=1024,
+)
+OFFSET_ADAPTERS = replace(
+    ADAPTERS, name="offset-adapters", loss=partial(offset_error, constant=0.92), learning_rate=0.02
+)
+SOFT_LABELS_LONG = replace(SOFT_LABELS_HOT, name="soft-labels-long", batch_size=128, budget=1000)
+SOFT_LABELS_WIDE = replace(
+    SOFT_LABELS, name="soft-labels-wide", model=partial(dense, 32, 256, 64), batch_size=2048
+)
+OFFSET_SIREN = replace(
+    SIREN, name="offset-siren", loss=partial(offset_error, constant=100.0), learning_rate=2e-3
+)
+OFFSET_HOT = replace(
+    OFFSET_SURROGATE,
+    name="offset-hot",
+    loss=partial(offset_error, constant=0.92),
+    learning_rate=0.1,
+)
+# These then judged it.
+SOFT_LABELS_DEEP = replace(
+    SOFT_LABELS,
+    name="soft-labels-deep",
+    model=partial(dense, 32, 96, 96, 96, 64, between=nn.SiLU),
+    learning_rate=0.02,
+    batch_size=256,
+)
+SOFT_LABELS_FLAT = replace(
+    SOFT_LABELS, name="soft-labels-flat", batch_size=128, schedule=schedules.stable_then_decay
+)
+OFFSET_DICTIONARY = replace(
+    DICTIONARY,
+    name="offset-dictionary",
+    loss=partial(offset_error, constant=20),
+    learning_rate=0.03,
+)
+HOT_DEMAND = replace(DEMAND, name="hot-demand", learning_rate=0.05, batch_size=512)
+LONG_SURROGATE = replace(SURROGATE, name="long-surrogate", learning_rate=0.02, budget=800)
 
 if __name__ == "__main__":
     print(*(f"drift_recipes:{name}" for name, it in globals().items() if isinstance(it, Workload)))

@@ -1,5 +1,6 @@
 """A job with a tolerance begins exactly, buys bits against its drift, and sums if none will do."""
 
+import itertools
 from functools import partial
 from types import SimpleNamespace
 
@@ -24,15 +25,18 @@ from tests.pytorch.test_streaming_harm import TOLERATED
 def bowl(
     floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, kind=torch.optim.SGD, count=1, **options
 ):
-    """Noisy gradients of a loss whose curvature is 1 in every direction."""
+    """Noisy gradients of a loss whose curvature is 1 in every direction. Its floor differs by pod,
+    as noise does. `constant` is given the step."""
+    constant = options.pop("constant", lambda _: 0.0)
 
     def script(rank):
-        random = torch.Generator().manual_seed(rank)
+        random, steps = torch.Generator().manual_seed(rank), itertools.count(1)
 
         def loss_of(model, _):
             offsets = model[0] - centre
             pull = (offsets * torch.randn(64, 64, generator=random)).sum()
-            return floor + offsets.square().sum() / 2 + pull - pull.detach(), count
+            rest = floor * (0.5 + rank) + constant(next(steps))
+            return rest + offsets.square().sum() / 2 + pull - pull.detach(), count
 
         model = nn.ParameterList([torch.full((64, 64), centre)])
         given = kind(model.parameters(), rate), DataLoader(range(999), shuffle=True)
@@ -63,6 +67,32 @@ def test_a_job_buys_as_many_bits_as_keep_its_drift_at_its_budget(word):
     trained(stiff := bowl(rate=0.05, **word), 150)
     assert calm.signals.bought_bits == 0 and stiff.signals.bought_bits > 0.3
     assert 0.02 < state_of(stiff).reading < 0.04
+
+
+def test_a_constant_in_the_loss_buys_no_fewer_bits():
+    trained(plain := bowl(rate=0.05), 100)
+    trained(offset := bowl(rate=0.05, constant=lambda _: 1e4), 100)
+    assert offset.signals.bought_bits >= plain.signals.bought_bits > 0.3
+
+
+@pytest.mark.parametrize(("rise", "noise"), [(0.1, 0.01), (0.1, 0.5), (0.01, 0)])
+def test_a_loss_that_streaming_has_clearly_raised_ends_it(rise, noise):
+    def level(step):
+        return 1e4 * (rise * (step > 32) + noise * (-1) ** step)
+
+    trained(job := bowl(floor=1e4, setting=SUMMED, constant=level), 32)
+    job.setting = TOLERATED
+    trained(job, 32)
+    assert job.pods[0].learner.updater.premises.doubts == (Doubt.RISEN_LOSS,) * (noise == 0.01)
+
+
+@pytest.mark.parametrize(("steps", "begins"), [(80, False), (90, True)])
+def test_no_job_begins_to_stream_just_before_its_end(steps, begins):
+    job, streams = bowl(floor=1e4, setting=SUMMED, max_steps=steps), []
+    for _ in range(steps):
+        job.follow_lead(TOLERATED)
+        streams.append(job.step().setting.streams)
+    assert any(streams) == all(streams[20:]) == begins
 
 
 def test_a_wider_tolerance_has_as_much_wider_a_budget():
@@ -190,7 +220,7 @@ def fit_noise(rate):
         for batch in step:
             step.backward((model(batch[:, 0]) - batch[:, 1]).square().sum(), count=len(batch))
         streams.append(step.commit().setting.streams)
-        if sum(streams) > 16 or (rate > 0.01 and len(streams) > 40):
+        if sum(streams) > 16 or (rate > 0.01 and len(streams) > 50):
             job.stop()
     return streams, job._learner.bought_bits
 

@@ -2,10 +2,13 @@
 
 A pod's gradient times its distance is what its loss would rise by along that distance. Curvature
 makes that positive, and progress that has yet to land makes it negative. Its size over the loss is
-the job's *drift*, which needs no further pass. journal/drift.md has the runs behind each number.
+the job's *drift*, which needs no further pass. A loss that hardly varies between items may be
+mostly a constant, so only its recent fall then counts. journal/drift.md and steep-losses.md have
+the runs behind each number.
 """
 
 import math
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -22,6 +25,21 @@ _PACE = 1 / 12
 _LEAST_BITS, _FIRST_BITS, _MOST_BITS = 0.05, 2.0, 8.0
 # So many steps at the most bits, less those with fewer, show that no bits will do.
 _PATIENCE = 16
+# A loss with no constant is within so many deviations of one item's loss.
+_DEVIATIONS = 3.0
+# A loss's *fall* is from a slow mean, which has this gain over the step. Lost pace costs a steep
+# loss more, so the budget shrinks once its fall is over the second share of itself.
+_PAST_GAIN, _STEEP = 3.0, 1 / 3
+
+
+class Reading(NamedTuple):
+    """Of one step. The first two are means over all pods' items."""
+
+    rise: float
+    loss: float
+    # Of one item's loss, as the pods' means show it.
+    deviation: float
+    spread: float
 
 
 class Drift(Struct):
@@ -33,10 +51,21 @@ class Drift(Struct):
     strained_steps: int = 0
     # The share of its budget that the higher reading took last.
     load: float = 0.0
+    deviation: float = 0.0
+    past_loss: float = 0.0
+    fall: float = 0.0
+
+    @property
+    def scale(self) -> float:
+        """What the rise is a share of. An entropy widens the deviation as noise does, so that
+        counts for little unless it explains most of the loss."""
+        explained = min(_DEVIATIONS * self.deviation / (self.loss or math.inf), 1.0)
+        level = min(self.loss * explained**3 + max(self.fall, 0.0), self.loss)
+        return level * min(_STEEP * self.loss / self.fall, 1.0) if self.fall > 0 else level
 
     @property
     def reading(self) -> float:
-        return abs(self.rise) / (self.loss or math.ulp(0))
+        return abs(self.rise) / (self.scale or math.ulp(0))
 
     @property
     def bought_bits(self) -> float:
@@ -55,13 +84,18 @@ class Drift(Struct):
     def is_due(self, step: int) -> bool:
         return bool(self.bought_bits) or step % _CALM_EVERY == 0
 
-    def observe(self, rise: float, loss: float, spread: float, allowance: float) -> None:
-        """Of a streamed step that `is_due`. The first two are means over all pods' samples."""
-        if not math.isfinite(rise + loss + spread):
+    def observe(self, seen: Reading, step: int, allowance: float) -> None:
+        """Of a streamed step that `is_due`."""
+        rise, loss, deviation, spread = seen
+        if not math.isfinite(sum(seen)):
             return
-        gain = _GAIN if self.bought_bits else 2 * _GAIN
+        gain, steps = (_GAIN, 1) if self.bought_bits else (2 * _GAIN, _CALM_EVERY)
+        past_gain = min(_PAST_GAIN * steps / step, 1.0) if self.loss else 1.0
+        self.past_loss += past_gain * (loss - self.past_loss)
         self.rise += gain * (rise - self.rise)
         self.loss += gain * (abs(loss) - self.loss)
+        self.fall += gain * (self.past_loss - loss - self.fall)
+        self.deviation += gain * (deviation - self.deviation)
         self.load = min(max(self.reading / _BUDGET, spread / _SPREAD) / allowance, 2.0)
         self.bits = min(max(self.bits * (1 + _PACE * (self.load - 1)), _LEAST_BITS), _MOST_BITS)
         self.strained_steps = max(self.strained_steps + (1 if self.bits == _MOST_BITS else -1), 0)

@@ -38,6 +38,7 @@ class Doubt(StrEnum):
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
     DRIFT = "its pods drift further apart than its tolerance allows, at any bits"
+    RISEN_LOSS = "its loss has risen since it began to stream"
     STALLED = "it has stopped nearing its held-out target"
 
 

@@ -44,11 +44,12 @@ from cotune.torch.update.caution import (
 )
 from cotune.torch.update.churn import Churn
 from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.risen_loss import RisenLoss
 from cotune.torch.update.second_pass import BEGINS
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.target_watch import TargetWatch
-from cotune.torch.update.travel import Travel
+from cotune.torch.update.travel import FEWEST_LEFT, Travel
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import pod_shares
@@ -126,6 +127,9 @@ class Learner(Generic[Batch]):
     # The harm that its drift is held to, if it minds that.
     allowance: float = 0.0
     travel: Travel = field(init=False)
+    _risen_loss: RisenLoss = field(default_factory=RisenLoss)
+    # The owner's steps in all, if that is known.
+    _length: float = math.inf
     target_watch: TargetWatch | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
@@ -224,6 +228,7 @@ class Learner(Generic[Batch]):
         self._count_budget()
         if progress.step != left.step:
             self.travel.start_over()
+            self._risen_loss = RisenLoss()
         if progress.step and not progress.scales_means:
             self.loss_scale.adapt_to_means(progress.samples_seen / progress.step / self.workers)
             progress.scales_means = True
@@ -390,6 +395,7 @@ class Learner(Generic[Batch]):
             heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
             self.updater.premises.heeded = heeded
         self.allowance = spec.terms.allowance * (is_spread and spec.must_mind_drift)
+        self._length = spec.length or math.inf
         if self.terms.extra_training:
             self.terms = spec.terms
 
@@ -523,8 +529,10 @@ class Learner(Generic[Batch]):
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
             if self.allowance:
-                pod_count = tally.count / len(self.pod_shares)
-                self.travel.observe(pod_count, self.allowance, setting.kind.pods_differ)
+                given = self.allowance, setting.kind.pods_differ
+                self.travel.observe(tally.count / len(self.pod_shares), *given)
+                has_risen = self._risen_loss.observe(result.loss, *given)
+                self.updater.premises.note(Doubt.RISEN_LOSS, has_risen)
             if not setting.kind.pods_differ:
                 progress.drift.rest(progress.step)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
@@ -588,7 +596,8 @@ class Learner(Generic[Batch]):
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
         is_cleared = self.travel.allows_streaming if self.allowance else None
-        is_cleared = is_cleared and not self.updater.edits.are_odd
+        is_late = self._length - own_steps <= FEWEST_LEFT and not result.setting.kind.pods_differ
+        is_cleared = is_cleared and not (self.updater.edits.are_odd or is_late)
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,

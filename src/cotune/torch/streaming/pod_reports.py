@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from cotune.collective.core.statistics import SKETCH_LENGTH
+from cotune.core.drift import Reading
 from cotune.core.gradients import Floats
 from cotune.torch.streaming.norms import SUMMARY_BYTES, Mean, Summary
 from cotune.torch.update.statistics import streams_sketch
@@ -110,8 +111,8 @@ class Heard:
         self.needs_one_model = any(update.needs_one_model for update in updates.values())
         self.needs_latest = any(update.needs_latest for update in updates.values())
         self.dropped = sum(bool(update.has_dropped) for update in updates.values())
-        self.rise = sum(update.rise for update in updates.values())
-        self.spread = sum(update.spread for update in updates.values()) / len(updates)
+        self._rise = sum(update.rise for update in updates.values())
+        self._spread = sum(update.spread for update in updates.values()) / len(updates)
         # A pod that could not take the step leaves it to the others.
         self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
         self.is_applied = bool(self._norms)
@@ -128,6 +129,15 @@ class Heard:
         are_alike = len(written) == 1 and _DIFFERING not in written
         # As a rank has used a buffer that DDP would have replaced with the lead's.
         self.is_void = bool(self.tally.micro_batches) and not are_alike
+
+    def reading(self) -> Reading:
+        """For a step in which some items counted."""
+        tally, pods = self.tally, [each[:2] for each in self._counts.values() if each[0] > 0]
+        loss = tally.loss / tally.count
+        squares = sum((own - count * loss) * (own / count - loss) for count, own in pods)
+        # A script that counts whole batches still has an item in each sample.
+        variance = abs(squares) * max(tally.samples / tally.count, 1) / max(len(pods) - 1, 1)
+        return Reading(self._rise / tally.count, loss, math.sqrt(variance), self._spread)
 
     @property
     def _norm(self) -> float:

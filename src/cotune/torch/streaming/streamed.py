@@ -197,8 +197,8 @@ class Streamed:
         if heard.is_void:
             return self._take_back(result)
         if self._reads_drift and tally.count and not arrivals.non_finite_ranks:
-            means = heard.rise / tally.count, tally.loss / tally.count, heard.spread
-            (drift := learner.state.progress.drift).observe(*means, learner.allowance)
+            drift = learner.state.progress.drift
+            drift.observe(heard.reading(), result.step, learner.allowance)
             learner.updater.premises.note(Doubt.DRIFT, drift.has_run_out)
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())

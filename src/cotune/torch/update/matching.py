@@ -35,7 +35,7 @@ from cotune.torch.update.watch import uncompiled
 # An outlier has so many times the size that is usual in the noisiest pod.
 OUTLIER = 4.0
 # A pod with a count under the first has heavy-tailed gradients, and takes outliers from the second.
-SMALL_COUNT, SMALL_COUNTS_OUTLIER = 1024, 3.0
+SMALL_COUNT, SMALL_COUNTS_OUTLIER = 1024, 2.5
 _SPREAD_OVER_MEDIAN, _LARGEST = 1.5, 1e18
 # What is left of a square must outweigh its rounding, in fp32 and in bfloat16.
 _LEAST_KEPT, _LEAST_COARSE = 2.0**-12, 1 / 16

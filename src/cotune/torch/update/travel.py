@@ -25,6 +25,8 @@ _BUDGET = 5.0
 _SLACK = 2.0
 # A short second moment follows each pod's heavy tails. No reading shows this, and no bits mend it.
 _SMALL_COUNTS_HARM = 0.06
+# Momentum overshoots for a while after a switch, so a job with no more steps left does not begin.
+FEWEST_LEFT = 64
 
 
 class Travel:
