@@ -113,6 +113,7 @@ class Streamed:
 
     def open(self, setting: Setting) -> int:
         has_company = self._learner.assignment.has_company(self._learner.rank)
+        self._learner.gradients.add_up_in_segment()
         return self._learner.begin(setting, halved=has_company, by_tiles=has_company)
 
     def start(self) -> None:

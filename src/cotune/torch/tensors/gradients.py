@@ -161,8 +161,8 @@ class Gradients:
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         if not (halved and self.is_halved and self._own_views is self._summed_views):
             self._total_memory.release()
-        if halved and self.local is not self.bf16.whole:
-            self.alternate()
+        if halved:
+            self.add_up_in_segment()
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
         self.total = self._lendable = self.summed
         if self.shared:
@@ -252,8 +252,8 @@ class Gradients:
     def share(self, shared: SharedSum | None) -> None:
         self.shared = None
         self._lender.recall()  # Weights may cross in this memory before the next step.
-        if shared and self.local is not self.bf16.whole:
-            self.alternate()
+        if shared:
+            self.add_up_in_segment()
         self.shared, self.total, self._lendable = shared, self.summed, self.summed
         self.bf16.sum_into(shared.in_bf16 if shared else None)
 
@@ -308,6 +308,11 @@ class Gradients:
         if self.alternates:
             self.local, self.summed = self.summed, self.local
             self._local_views, self._summed_views = self._summed_views, self._local_views
+
+    def add_up_in_segment(self) -> None:
+        """Between steps. Only that memory can be halved, or lent to the script with no copy."""
+        if self.local is not self.bf16.whole:
+            self.alternate()
 
     @property
     def lends_total(self) -> bool:
