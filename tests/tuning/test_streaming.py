@@ -8,7 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from cotune.core.configuration import SAFE_BITS, Setting
-from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.jobs import FleetSpec, LinkSpec, RungCost
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer, trips_s
 from cotune.lab.scenario.generator import indexed
 from cotune.tuning.arrays import Grid
@@ -150,6 +150,16 @@ def test_a_job_whose_pods_sum_dearly_does_not_stream(tmp_path):
     _, jobs = play(tmp_path, jobs=(job,), loads=((0, 0.95),))
     assert any(each.setting.streams for each in model.runs)
     assert not any(each.streams for each in settings_of(jobs["a"]))
+
+
+def test_a_slow_bounded_coder_does_not_make_streaming_look_dear():
+    job = spec(pod_sizes={0: 1, 1: 1}, costs=(RungCost(2.7, 16.0, 0.001, 0.05),))
+    timing, parts = Timing(), Parts(0.03, 0.0, 0.0, 0.0, 0.0, 0.005)
+    timing.observe(
+        Measurement("job", 1, 1, 1, EXACT, 0.035, 0.03, 0, (), Signals(1), parts=parts), job
+    )
+    times = timing.predict(Grid((FEWEST,)), job)
+    assert 0.035 < times.own_s[0] + times.hidden_s[0] < 0.045
 
 
 def test_only_a_job_that_ends_at_its_target_may_send_what_fits_and_not_below_its_min_bits():

@@ -409,8 +409,9 @@ def _owners_s(spec: JobSpec, cost: RungCost) -> float:
 
 def _streaming_s(spec: JobSpec, bits: _Amount) -> _Amount:
     """A pod shares the coding of its own pieces, but each worker decodes every pod's."""
-    # An owner makes three passes over its chunks: one to encode, and two to decode.
-    passes = (cost.shared_s / 3 for cost in spec.costs if cost.bits < HALF_BITS)
+    # Its coder takes about as long as six passes over memory, of which a sum of floats makes four.
+    # A scenario may give only the bounded coder's speed, which makes three passes.
+    passes = (1.5 * it.each_s or it.shared_s / 3 for it in spec.costs if it.bits < HALF_BITS)
     coders = min([*spec.pod_sizes.values(), _MOST_CODERS])
     return (
         min(passes, default=0.0)
