@@ -17,6 +17,7 @@ from cotune.transport import mesh
 from cotune.worker import run_worker
 from cotune.worker.core.lanes import places_by_rank
 from cotune.worker.core.mirror import MOST_AHEAD, SUMS_DIFFER, UNLIKE
+from cotune.worker.rounds import Rounds
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
 from tests.worker.test_one_trip import Alternating, Spine
@@ -115,6 +116,28 @@ def test_a_mismatch_costs_one_gradient_and_no_pass(crossed, tmp_path, pods):
     events = read_history(tmp_path)
     assert {it.why for it in events if isinstance(it, RoundAborted)} == {SUMS_DIFFER}
     assert not check(events).violations
+
+
+def test_the_lead_does_not_run_ahead_of_a_pod_that_has_trouble(monkeypatch):
+    """That pod may have lost a worker, and would then need the whole state."""
+    joined, led = {}, []
+
+    def join(self, *given, join=Rounds.join):
+        joined[self._placement.rank] = self
+        join(self, *given)
+
+    class Troubled(Toy):
+        async def compute(self, step):
+            if (self.rank, step) == (0, 10):
+                while not joined[0].troubled:
+                    await asyncio.sleep(0.01)
+            elif (self.rank, step) == (2, 10):
+                joined[2].worry()
+                await asyncio.sleep(0.3)
+                led.append(joined[0].mirror.step)
+
+    monkeypatch.setattr(Rounds, "join", join)
+    assert not any(it.wrong for it in run([0, 1, 1], Troubled)) and led == [9]
 
 
 def test_repeated_mismatches_end_mirroring(caplog):

@@ -336,6 +336,7 @@ class Rounds:
                 case Note():
                     self.machine.hear(peer, decoded)
                 case Worry():
+                    self.mirror.hear_worry(peer)
                     self.worry()
                 case Hurry(pod):
                     self.hurry(pod)

@@ -138,3 +138,13 @@ def test_a_job_offers_no_mirrored_setting_while_a_replica_runs_0_5_1(monkeypatch
     assert mirrored()
     monkeypatch.setattr(cluster.Uplink, "older", ["a standby"])
     assert not mirrored()
+
+
+def test_the_last_worker_of_a_large_pod_is_not_given_the_whole_batch(mirroring):
+    world = mirroring([0] * 9 + [1] * 9, steps=30)
+    world.slowness = {}
+    for rank in range(10, 18):
+        world.at(0.5, world.kill, rank, 1000)
+    assert world.run() and judge(world) == []
+    steps = [it.measurement for it in world.of(StepMeasured) if it.measurement.generation > 1]
+    assert steps and max(it.compute_s for it in steps) < 9 * world.step_s

@@ -80,6 +80,11 @@ class Mirror:
             case Owed(pod, step):
                 self._owe(pod, step)
 
+    def hear_worry(self, peer: int) -> None:
+        """A pod that has lost a worker cannot follow, and would have to fetch the whole state."""
+        if peer in self._heads:
+            self._calm_from = max(self._calm_from, self.step + 1)
+
     def relink(self, peer: int) -> None:
         if peer in self._below:
             self.outbox += [Send((peer,), Owed(*each)) for each in self.owed.items()]

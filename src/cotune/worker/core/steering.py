@@ -18,6 +18,8 @@ from cotune.worker.core.round_messages import Held, Ready
 
 # A settling is as precise as one step would be at so many bits, or at the job's if those are more.
 SETTLING_BITS = 4.0
+# The rest of a pod that has shrunk by more would take too long over the whole batch.
+_MOST_SHRUNK = 8
 
 
 class Steering:
@@ -55,6 +57,7 @@ class Steering:
         )
         self._participants, self._pods = participants, pods
         self._smallest_pod = min(Counter(self._active_pods).values())
+        self._has_shrunk = _MOST_SHRUNK * self._smallest_pod < min(Counter(pods).values())
         # Until the opening is decided: the state, if the pods begin apart.
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
@@ -118,7 +121,7 @@ class Steering:
         is_whole = sizes.total() == self._workers
         is_even = is_whole and (kind.predicts or len(set(sizes.values())) == 1)
         is_able = is_even or (self._elastic and not self._quotas.is_even)
-        is_able &= not self._quotas.may_crawl
+        is_able &= not (self._quotas.may_crawl or self._has_shrunk)
         return is_able and len(sizes) > 1 and not self.spec.why_unmirrored
 
     def measure(
