@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
-from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.terms import Limits, decide_terms, under
 from cotune.history.results import results
@@ -16,6 +17,7 @@ from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.arrays import Grid
 from cotune.tuning.learning.timing import Timing
+from cotune.tuning.planning.network import Network, Traffic
 from cotune.tuning.planning.queueing import Demand, solve
 from tests.tuning.toy import settings_of, spec
 
@@ -219,3 +221,49 @@ def test_a_job_whose_checkpoints_cross_the_spine_lends_nothing(tmp_path):
     groups = {"count": 5, "gradient": "20 MB", "max_steps": 200}, {"mirror": False}
     _, (*jobs, _) = run(tmp_path, [(0, 0.0)], groups, fleet_cap="30 MB/s", store_pod=0)
     assert all(ceiling_at(it, 25) > 4e6 for it in jobs)
+
+
+def after(*stays, at):
+    """What is expected of a setting, after stays of (setting, steps, bits sent, seconds waited)."""
+    timing, job = Timing(), spec()
+    for setting, steps, bits, waited_s in stays:
+        sent = int(job.gradient_bytes * (bits or setting.bits) / 32) * (setting != MIRRORED)
+        signals, transfers = Signals(1.0, sent_bits=bits), (Transfer(0, sent, 0.1),)
+        times = 0.3 + waited_s, 0.3, 0.0
+        for _ in range(steps):
+            timing.observe(Measurement("job", 1, 1, 1, setting, *times, transfers, signals), job)
+    own_s, _, sent = timing.predict(Grid([at]), job)
+    return own_s[0], 32 * sent[0] / job.gradient_bytes
+
+
+CODED, AWAY = Setting(2.7, 1), (MIRRORED, 5, None, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("stays", "setting", "bits"),
+    [
+        ([AWAY], PACKED, 11),
+        ([AWAY, (PACKED, 2, None, 0.1), AWAY], PACKED, 11),
+        ([AWAY, (PACKED, 20, None, 0.1), AWAY], PACKED, 16),
+        ([(PACKED, 20, 7, 0.1), AWAY, (PACKED, 2, None, 0.1), AWAY], PACKED, 7),
+        ([(CODED, 40, 2, 0.1), AWAY, (CODED, 5, 6, 0.1), AWAY], CODED, 2),
+        ([(CODED, 40, 2, 0.1), AWAY, (CODED, 90, 6, 0.1)], CODED, 6),
+    ],
+)
+def test_a_return_to_the_link_is_not_judged_by_its_first_few_sums(stays, setting, bits):
+    assert after(*stays, at=setting)[1] == pytest.approx(bits, rel=0.01)
+
+
+def test_the_waits_that_drove_a_job_off_the_link_are_forgotten():
+    driven, long_away = (PACKED, 20, 11, 0.6), (MIRRORED, 150, None, 0.0)
+    assert after(driven, at=PACKED)[0] == pytest.approx(0.8)
+    assert after(driven, long_away, at=PACKED)[0] < after(long_away, at=PACKED)[0] + 0.05
+
+
+def test_small_crossings_that_wait_for_a_core_do_not_overrule_a_monitor():
+    network, ones = Network(FleetSpec((LinkSpec(0, 25e6),))), np.ones((2, 1))
+    network.observe_sample(0.0, LinkSample(0, 1.0, 20_000_000, 0))
+    idle, leaving = np.zeros(2), np.ones(2, bool)
+    network.observe_transfers(0.0, Traffic(ones, ones, idle, idle, idle, leaving, leaving))
+    tells = network.tells(0.0, ones, np.array([0.05, 0.5]), np.array([2e4, 1e6]))
+    assert tells.tolist() == [False, True]

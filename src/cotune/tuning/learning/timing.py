@@ -51,11 +51,12 @@ _MISS = 1.1
 # A bounded coder's first so many steps take more bits.
 _WARY_ROUNDS = 10
 # Any model packs into so many bits, but only sums can show that, and the first few are not packed.
-# A job that keeps off the link would never make those, if it counted on 16.
 _PACKED_BITS, _UNPACKED_ROUNDS = 11.0, 6
 # A mirrored step that sent so many bits a value had to sum. The cause may pass, so that is
 # forgotten over so many rounds of other kinds.
 _LEAST_REDONE_BITS, _REDONE_ROUNDS = 2.0, 200
+# A job leaves the link when its waits are at their worst, so it forgets those over so many rounds.
+_WAITS_ROUNDS = 50
 
 _Amount = TypeVar("_Amount", float, Reals)
 
@@ -107,6 +108,8 @@ class Timing(Struct, array_like=True):
     kept_off: bool = False
     # A twinned step before its update, over its own passes. Twins may have cores of their own.
     twinned: Mean = field(default_factory=Mean)
+    # Since it last kept off the link, if it has.
+    rounds_back: int = _WARY_ROUNDS
 
     @property
     def is_measured(self) -> bool:
@@ -141,7 +144,9 @@ class Timing(Struct, array_like=True):
         # Votes say nothing of what a sum would take, and the last sum may be counted a step late.
         if keeps_off and not (self.kept_off and sent >= _payload_bytes(spec, _LEAST_REDONE_BITS)):
             sent, busy_s = 0, 0.0
-        self.kept_off = keeps_off
+        self.kept_off, self.rounds_back = keeps_off, 0 if keeps_off else self.rounds_back + 1
+        if keeps_off and self.slack_s[0].count and self.slack_s[0].value < 0:
+            self.slack_s[0].value *= 1 - 1 / _WAITS_ROUNDS
         distance_s = min(float(trips_s(sent, self.round_trip_s)), _MOST_DISTANCE * busy_s)
         busy_s -= distance_s
         self.latest[0].add(step.step_s, 2)
@@ -207,7 +212,24 @@ class Timing(Struct, array_like=True):
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
     ) -> None:
         setting, slack, (sent, busy_s, distance_s) = step.setting, self.slack_s[0], crossing
-        sent_bits = step.signals.sent_bits
+        if not self._is_warming(setting):
+            self._observe_bytes(setting, spec, step.signals.sent_bits, sent)
+        _add(self.pod_s, setting.bits, parts.pod_s)
+        _add(self.coding_s, setting.bits, parts.coding_s)
+        # A crossing that was not waited for shows only that at least so much can hide.
+        slack_s = busy_s + distance_s - parts.spine_s - parts.pod_s - parts.coding_s
+        if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
+            _warmly(slack, slack_s)
+
+    def _is_warming(self, setting: Setting) -> bool:
+        """Back on the link, its coder begins anew. What it sent when settled still holds."""
+        rounds = _WARY_ROUNDS if setting.form else _UNPACKED_ROUNDS
+        settled = self.sent_bits.get(setting.bits, Mean()).count >= rounds
+        return settled and self.rounds_back <= rounds
+
+    def _observe_bytes(
+        self, setting: Setting, spec: JobSpec, sent_bits: float | None, sent: int
+    ) -> None:
         if not setting.form and bool(sent_bits) != (setting.bits in self.sent_bits):
             self.overhead.pop(setting.bits, None)  # A merged payload packs worse than a pod's own.
         if sent_bits:
@@ -216,12 +238,6 @@ class Timing(Struct, array_like=True):
             self.sent_bits.pop(setting.bits, None)
         if sent and (nominal := _payload_bytes(spec, sent_bits or self._bits(spec, setting.bits))):
             _add(self.overhead, setting.bits, sent / nominal)
-        _add(self.pod_s, setting.bits, parts.pod_s)
-        _add(self.coding_s, setting.bits, parts.coding_s)
-        # A crossing that was not waited for shows only that at least so much can hide.
-        slack_s = busy_s + distance_s - parts.spine_s - parts.pod_s - parts.coding_s
-        if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
-            _warmly(slack, slack_s)
 
     def predict(self, grid: Grid, spec: JobSpec) -> Times:
         make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
@@ -254,7 +270,9 @@ class Timing(Struct, array_like=True):
 
     def _summed(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
         rungs, work_s = grid.rungs, compute_s + _or_zero(self.update_s)
-        sent = np.array([_payload_bytes(spec, self._bits(spec, bits)) for bits in rungs.tolist()])
+        sent = np.array(
+            [_payload_bytes(spec, self._settled_bits(spec, it)) for it in rungs.tolist()]
+        )
         sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
         coding_s = self._coding_s(spec, rungs)[grid.rung_of]
         round_s = work_s + self._pod_s(spec, rungs)[grid.rung_of] + coding_s
@@ -318,6 +336,12 @@ class Timing(Struct, array_like=True):
         """What a round would take with no exchange at all."""
         return self.compute_s(accumulation) + _or_zero(self.update_s)
 
+    def _settled_bits(self, spec: JobSpec, rung: float) -> float:
+        """A job that keeps off the link would never make packed sums, if it counted on 16 bits."""
+        is_new = self.pod_s.get(rung, Mean()).count < _UNPACKED_ROUNDS
+        will_pack = rung == HALF_BITS and is_new and (self.off_spine_s.count or self.twinned.count)
+        return min(self._bits(spec, rung), _PACKED_BITS if will_pack else math.inf)
+
     def _bits(self, spec: JobSpec, rung: float) -> float:
         """What a rung should really send. A model that takes more at one bound does at all, and one
         that cannot get down to some rate gets no lower at another."""
@@ -325,13 +349,6 @@ class Timing(Struct, array_like=True):
             # A new sender is wary, and a rung that is left for that is never measured again.
             is_new = rung in BOUNDED_RUNGS and mean.count < _WARY_ROUNDS and mean.value < HALF_BITS
             return min(mean.value, 2 * rung) if is_new else mean.value
-        has_kept_off = self.off_spine_s.count or self.twinned.count
-        if (
-            rung == HALF_BITS
-            and has_kept_off
-            and self.pod_s.get(rung, Mean()).count < _UNPACKED_ROUNDS
-        ):
-            return _PACKED_BITS
         seen = {bits: mean.value for bits, mean in self.sent_bits.items()}
         if rung in BOUNDED_RUNGS and (alike := seen.keys() & BOUNDED_RUNGS.keys()):
             nearest = min(alike, key=lambda bits: abs(math.log(bits / rung)))

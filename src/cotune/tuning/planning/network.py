@@ -84,8 +84,12 @@ class Network:
         """For each job, whether its crossings say how much of its links is free.
 
         One that is brief, or would be on the fullest link, shows only that at least so much is.
+        Nor may small ones overrule a monitor, where that would keep large ones off the link.
         """
-        least = [forecast.least_capacity for forecast in self._forecasts.values()]
+        least = [
+            it.capacity(now) if it.may_be_left and it.monitored(now) else it.least_capacity
+            for it in self._forecasts.values()
+        ]
         longest_s = sent_bytes * (uses / least).max(axis=1, initial=0.0)
         expected_s = sent_bytes * (uses / self.capacity(now)).max(axis=1, initial=0.0)
         return np.asarray((np.minimum(busy_s, longest_s) > LONG_CROSSING_S) | (busy_s < expected_s))
