@@ -4,6 +4,8 @@
 up to 70 ms, and a congested link adds a standing queue and drops small packets too. The job should take little longer than one pod alone, so
 no step can wait for the other pods. Yet no pod may apply a sum that the others do not.
 
+The window of 16 steps that is described here [is now two](twinned-rounds.md#running-ahead).
+
 ## Options
 
 | option | a step waits for | outcome |
