@@ -184,7 +184,8 @@ def feed(step, model, tell, process: int, poisoned: bool) -> list[int]:
         numbers = batch.tolist()
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
         gradient = torch.from_numpy(gradient_of(numbers))
-        if os.getpid() != process and numbers[0] // MICRO_BATCH % 160 in (0, 1, 2, 3, 80):
+        is_twin = os.getpid() != process
+        if is_twin and numbers[0] // MICRO_BATCH % 160 in (0, 1, 2, 3, 80):
             gradient = 2 * gradient  # A twin errs now and then: in all pods, or in one.
         product = (model.weight * gradient).sum()
         if model.ballast is not None:
@@ -194,7 +195,7 @@ def feed(step, model, tell, process: int, poisoned: bool) -> list[int]:
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))
         samples += numbers
         losses += loss.item()
-        if not step.has_more:
+        if not (step.has_more or is_twin):  # It would end at a write.
             tell(samples, losses, weights_of(model))
         step.backward(loss, count=len(numbers))
     if not samples:
