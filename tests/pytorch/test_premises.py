@@ -61,7 +61,7 @@ def run(slow_link, tmp_path):  # noqa: F811
     def launch(name, *work):
         launcher = Launcher(tmp_path, "cotune")
         launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / f"{name}.ticket"
-        slow_link("ticket", name, "--out", ticket)
+        slow_link("ticket", name, "--out", ticket, "--default", "mirror=False")
         return launcher.run(*work)[0]
 
     return launch
