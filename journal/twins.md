@@ -54,7 +54,8 @@ So on two workers a twinned run equals a summed one to the bit, with dropout, wh
 | memory | No twin is forked unless every worker of the machine, and of each cgroup, could have one. The kernel ends a twin first. |
 
 The trial of other batch sizes had only the first two and an audit hook, and now shares all of this. Hooks of `os.register_at_fork` run before it, as in a loader's process.
-A collective would hang in a twin, and trainers make some only to log. So there it returns at once.
+A collective would hang in a twin, and trainers make some only to log. So there it returns at once. So does a `put` to a full queue, as TensorBoard's writer has no thread in a twin.
+Lightning's loggers and Accelerate's trackers are turned off there.
 
 ## What it costs
 
@@ -97,4 +98,5 @@ their predictions held: each rank has a memory in `state` there. The rig now tak
 - A sampler's generator was hinted like any other. It draws as its epoch ends, so each last step's passes were made twice, and a loss that used Accelerate's batch number missed.
 - A worker went on at once after the fork. It sometimes held a progress bar's lock just as its twin copied that, and the twin hung. It now waits until the twin is contained.
 - Only generators that had moved were hinted. With two loader processes and two micro-batches the turn never moves, so a twin kept the last epoch's.
+- A twin that died took its rank's generators with it, and that rank heard a step late. So each such miss was two. A rank now hints all until it has heard that the last step held.
 - Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.

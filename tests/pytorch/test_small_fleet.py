@@ -1,4 +1,4 @@
-"""The forty-job fleet in small: real jobs with a warm-up and no option share a slow link."""
+"""The forty-job fleet in small: real jobs with a warm-up and no twins share a slow link."""
 
 import torch
 from torch import nn
@@ -63,7 +63,8 @@ def test_jobs_with_a_warm_up_stream_few_bits_to_their_targets(slow_link, tmp_pat
             (folder := tmp_path / str(number)).mkdir()
             launcher = Launcher(folder, "cotune")
             launcher.environment["COTUNE_TICKET"] = folder / "job.ticket"
-            slow_link("ticket", f"job-{number}", "--out", folder / "job.ticket")
+            terms = "--default", "mirror=False"  # With twins it would need no bits at all.
+            slow_link("ticket", f"job-{number}", "--out", folder / "job.ticket", *terms)
             workers |= {(kind, rank): launcher.start(rank, train, kind) for rank in (0, 1)}
         outcomes = {name: worker.result() for name, worker in workers.items()}
     finally:

@@ -5,6 +5,8 @@ import random
 import time
 from collections import Counter
 from functools import partial
+from queue import Queue
+from threading import Thread
 
 import numpy as np
 import pytest
@@ -236,6 +238,31 @@ class Logs(Script):
 
     def factor(self, number, step):
         print(number, file=self.log, flush=True)
+        return 1.0
+
+
+class LogsByAThread(Script):
+    def run(self, **options):
+        self.queue = Queue(1)
+        (thread := Thread(target=lambda: self.seen.update(iter(self.queue.get, None)))).start()
+        super().run(**options)
+        self.queue.put(None)
+        thread.join()
+
+    def factor(self, number, step):
+        self.queue.put("logged")
+        return 1.0
+
+
+class LosesATwin(Script):
+    """The other pod hears of that only after its next passes."""
+
+    misses = 1
+
+    def factor(self, number, step):
+        if step.is_twin and self.rank and self.job.own_steps == 3:
+            time.sleep(0.2)
+            os._exit(1)
         return 1.0
 
 

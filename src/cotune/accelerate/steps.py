@@ -59,6 +59,8 @@ class Steps:
             yield from self._batches(step)
 
     def _batches(self, step: Step[Any]) -> Iterator[Any]:
+        if step.is_twin:  # They may wait for a server.
+            self._accelerator.trackers = []
         job, skipped = self._job, self._job.epochs.skipped(self._job.progress.epoch)
         self._open(step)
         while (step := self.step or step).has_more or self.ahead:

@@ -11,6 +11,7 @@ from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
 from lightning.pytorch.trainer import call
+from lightning.pytorch.utilities import rank_zero_only
 from torch import Tensor
 
 from cotune.core.errors import InputError
@@ -117,6 +118,8 @@ class StepLoop(_TrainingEpochLoop):
         return result
 
     def _train(self, job: TrainerAdapter, step: Step[Any]) -> StepResult | None:
+        if step.is_twin:  # Its loggers, which may wait for a server, then do nothing.
+            rank_zero_only.rank = 1  # type: ignore[attr-defined]
         self.follow(job)
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()

@@ -224,6 +224,8 @@ class Hooks(Protocol):
     on_backup: Callable[[], object] = bool
     # Why its last `predictions` lacked a rank, or why it can make none.
     no_twin: str = ""
+    # Not all pods have said that their predictions of the last twinned step held.
+    may_have_missed: bool = False
 
     @property
     def noise_share(self) -> float:

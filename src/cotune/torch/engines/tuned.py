@@ -276,7 +276,8 @@ class Tuned(Engine):
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
         self._reach(Phase.COMMITTING)
-        if hint := self._trainer.twins.end(has_passed=contribution.offer is not None):
+        has_passed = contribution.offer is not None
+        if hint := self._trainer.twins.end(has_passed, self._trainer.may_have_missed):
             contribution = replace(contribution, hint=hint)
         with self._serving():
             self._trainer.note_order()

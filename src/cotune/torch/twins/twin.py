@@ -2,6 +2,9 @@
 
 import os
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from multiprocessing.queues import Queue as ProcessQueue
+from queue import Full, Queue
 from typing import Any, NamedTuple
 
 import torch
@@ -55,6 +58,7 @@ class Twin(Engine):
         try:
             self._weights.adopt()
             groups.stand_alone()
+            _wait_for_no_queue()
             learner.rank, learner.is_twin = self._rank, True
             buffers, last = learner.buffers.present(), None
             learner.gradients.add_up_in(self._process.gradient)
@@ -84,3 +88,15 @@ class Twin(Engine):
             learner.gradients.end(unscale=1 / learner.loss_scale.value)
             moved = dict(learner.batches.states().items() - before.items())
             self._process.send(Answer(moved, room.peak_bytes()))
+
+
+def _wait_for_no_queue() -> None:
+    """The thread that empties one, as a logger's does, is not in a twin."""
+    stock = Queue.put
+
+    def put(queue: Queue[Any], item: object, *_: Any, **__: Any) -> None:
+        with suppress(Full):
+            stock(queue, item, block=False)
+
+    Queue.put = put  # type: ignore[method-assign,assignment]
+    Queue.join = ProcessQueue.put = lambda *_, **__: None  # type: ignore[method-assign,assignment]

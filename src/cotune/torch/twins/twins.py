@@ -101,8 +101,8 @@ class Twins:
         is_current = self._forked and self._before is not None
         return self._weights.unwritten if self._weights and is_current else {}
 
-    def end(self, has_passed: bool) -> bytes:
-        """After the last pass. It returns the hint for this rank's twins."""
+    def end(self, has_passed: bool, are_in_doubt: bool) -> bytes:
+        """After the last pass. It returns the hint for this rank's twins, which may have died."""
         data, before, self._before = self._learner.batches, self._before, None
         if before is None:  # The step is of another kind, or the script has not entered its loop.
             self.close()
@@ -114,16 +114,19 @@ class Twins:
         self._told |= untold | moved
         self._had_hints |= bool(untold)
         self._start_ahead(room.passes_at_once())
-        return (msgspec.msgpack.encode(untold) if untold else b"") if has_passed else _IDLE
+        hint = {name: before[name] for name in needed} if are_in_doubt else untold
+        return (msgspec.msgpack.encode(hint) if hint else b"") if has_passed else _IDLE
 
     async def predict(self, hints: Mapping[int, bytes]) -> dict[int, Floats]:
         """By rank. One whose twin has failed is left out."""
-        found, self._had_hints = {}, any(it not in (b"", _IDLE) for it in hints.values())
+        found, self._had_hints = {}, False
         for rank, hint in hints.items():
             states = _decode(hint) if hint not in (b"", _IDLE) else {}
-            self._theirs[rank] = self._theirs.get(rank, {}) | states
+            held = self._theirs.get(rank, {})
+            is_news, self._theirs[rank] = bool(states.items() - held.items()), held | states
+            self._had_hints |= is_news
             # One that has begun has drawn from the wrong states, and must do its passes again.
-            is_wrong = states and rank in self._forked and self._forked[rank].is_busy
+            is_wrong = is_news and rank in self._forked and self._forked[rank].is_busy
             if is_wrong and await self._answer(rank) and not self._is_ready(self._forked[rank]):
                 self._drop(rank, _ENDED)
         for rank, hint in hints.items():

@@ -97,7 +97,7 @@ class Twinning:
             rounds.sums.begin(stamp, True, self._lane)
             rounds.begin(FP32, keeper=rounds.sums)
         step = await decide(rounds, own, digest, self._apply, contributed)
-        self._open = stamp
+        self._open, context.trainer.may_have_missed = stamp, True
         self._follow_up()
         if vote := step.vote:  # The wait for this worker's twins counts as every worker's compute.
             all_s = vote.all_compute_s + (checked - claimed) * len(assignment.participants)
@@ -162,7 +162,8 @@ class Twinning:
         if _source(misses) == self._context.placement.pod:
             self._rounds.sums.serve({pod: step for pod, miss in misses.items() if miss})
         self._misses.append(max(misses.values(), key=lambda it: (it not in ("", MISPREDICTED), it)))
-        self._open, self._missed = None, self._missed or any(misses.values())
+        self._context.trainer.may_have_missed = missed = any(misses.values())
+        self._open, self._missed = None, self._missed or missed
 
     async def _apply(self, commit: Commit) -> Applied:
         missed, self._missed = self._missed, False
