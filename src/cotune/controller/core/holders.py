@@ -26,8 +26,8 @@ class Holders:
         self._asked_at, self._sighted_at = inf, -inf
         # A request's token, and the generation at whose doors its lead found no later step.
         self._deserted = 0, 0
-        # A request's token, and its `Report.cut_off_s`.
-        self._cut_off = 0, 0.0
+        # A generation, the longest `Report.cut_off_s` in it, and when that was first heard.
+        self._cut_off = 0, 0.0, -inf
 
     def hear(self, now: float, report: Report, generation: int) -> None:
         if report.holds and report.holds[0] <= generation:
@@ -37,8 +37,8 @@ class Holders:
                 self._claims[of] = step, now + self._lasts_s
         if report.request:
             self._asked_at = min(self._asked_at, now)
-            if report.cut_off_s:
-                self._cut_off = report.request.token, report.cut_off_s
+            if (generation, report.cut_off_s) > self._cut_off[:2]:
+                self._cut_off = generation, report.cut_off_s, now
             if report.deserted:
                 self._deserted = report.request.token, report.deserted
             if report.sighted == generation:
@@ -62,10 +62,10 @@ class Holders:
     def are_gone(self, request: GenerationRequest, generation: int) -> bool:
         return self._deserted == (request.token, generation)
 
-    def may_have_gone_alone(self, now: float, request: GenerationRequest) -> bool:
+    def may_have_gone_alone(self, now: float) -> bool:
         """After an outage, the lead's pod is awaited for as long as it may have trained."""
-        token, cut_off_s = self._cut_off
-        return token == request.token and self.waited_s(now) < min(cut_off_s, LONGEST_WAIT_S)
+        _, cut_off_s, since = self._cut_off
+        return now < since + min(cut_off_s, LONGEST_WAIT_S)
 
     def have_just_gone(self, now: float) -> bool:
         return now < self._sighted_at + _FINDING_STASH_S

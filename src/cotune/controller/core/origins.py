@@ -106,7 +106,7 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     has_followed = request.live and request.live[0] == job.generation and not request.only_saves
     may_be_outrun = has_followed and spec and spec.may_go_alone and not goes_back
     may_be_outrun = may_be_outrun and not job.holders.are_gone(request, job.generation)
-    if may_be_outrun and job.holders.may_have_gone_alone(now, request):
+    if may_be_outrun and job.holders.may_have_gone_alone(now):
         return front
     # A generation that had none of this group may have taken steps that no leader has heard of.
     last = job.checkpoint
