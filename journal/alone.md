@@ -40,7 +40,7 @@ Those figures are the earlier ones, and the tuner's first guess at such a step s
 
 ## Figures
 
-FIGURES
+`benchmarks/outage.py down` times it live.
 
 ## A flooded spine
 

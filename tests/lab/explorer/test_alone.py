@@ -105,7 +105,9 @@ def test_a_signal_stashes_the_steps_taken_alone(outage):
 
 
 def test_no_schedule_with_an_outage_breaks_a_promise_or_hangs():
-    outcomes = [explore(seed, mirrors=True, has_outages=True) for seed in (*range(10000, 10008), 11243)]
+    outcomes = [
+        explore(seed, mirrors=True, has_outages=True) for seed in (*range(10000, 10008), 11243)
+    ]
     assert [it[:2] for it in outcomes if it.breaches] == []
     assert sum(it.seen["steps taken alone"] for it in outcomes) > 30
 
