@@ -55,7 +55,8 @@ So on two workers a twinned run equals a summed one to the bit, with dropout, wh
 
 The trial of other batch sizes had only the first two and an audit hook, and now shares all of this. Hooks of `os.register_at_fork` run before it, as in a loader's process.
 A collective would hang in a twin, and trainers make some only to log. So there it returns at once. So does a `put` to a full queue, as TensorBoard's writer has no thread in a twin.
-Lightning's loggers and Accelerate's trackers are turned off there.
+Lightning's loggers and Accelerate's trackers are turned off there. A Hugging Face pass with a backward of its own, as TRL's has, needs all ranks' numbers of labels. A twin
+then begins after its worker's passes, and is given what those heard.
 
 ## What it costs
 
@@ -78,7 +79,7 @@ The manual's first job, on a link of 10 Mb/s, took 31 s with no option, where it
 ## Why `mirror=True` stays under the trainers
 
 Their replicas take about 190 lines, which twins could replace only at a loss. A mirroring lead runs ahead, and so trains on while the spine is down. It also serves FSDP2, and a machine with no
-memory to spare. And a Hugging Face pass with a backward of its own needs all ranks' numbers of labels, which a twin cannot ask for.
+memory to spare.
 
 ## What still misses
 

@@ -38,8 +38,8 @@ def accelerate(pin, folder):
     return seen, weights(model)
 
 
-def untimed(pin, folder):
-    return hugging_face(False, pin, folder) | {"board": None}
+def untimed(has_own_backward, pin, folder):
+    return hugging_face(has_own_backward, pin, folder) | {"board": None}
 
 
 def noted(run, pin, folder):
@@ -48,8 +48,8 @@ def noted(run, pin, folder):
 
 @pytest.mark.parametrize(
     "run",
-    [untimed, partial(lightning, "edits"), accelerate],
-    ids=["hugging face", "lightning", "accelerate"],
+    [partial(untimed, False), partial(untimed, True), partial(lightning, "edits"), accelerate],
+    ids=["hugging face", "with its own backward", "lightning", "accelerate"],
 )
 def test_a_twinned_run_is_a_summed_one(tmp_path, run):
     runs = (partial(as_torchrun, partial(noted, run, pin), tmp_path) for pin in (SUMS, TWINS))

@@ -118,6 +118,8 @@ class Learner(Generic[Batch]):
     is_hosted: bool = False
     # This process is a worker's twin, which makes another rank's passes and nothing else.
     is_twin: bool = False
+    # What this step's passes have heard from all ranks. A twin cannot ask, and gets its worker's.
+    heard: dict[object, Any] = field(default_factory=dict)
     # A rank that ends the job alone must not pass for one with no batch.
     ends_together: bool = False
     # The job may come to code its sums, so its exact steps count towards its churn too.
@@ -303,6 +305,7 @@ class Learner(Generic[Batch]):
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open, self.voted_digest = True, 0
+        self.heard = self.heard if self.is_twin else {}
         return sum(
             assignment.quota(it, accumulation) + extra for it in assignment.places(self.rank)
         )

@@ -50,7 +50,7 @@ class SessionStep(Generic[Batch]):
         self.pass_writes, self.mirror = learner.pass_writes, learner.mirror
         # The present micro-batch is also another worker's, which is the one to count it.
         self.is_replica = False
-        self.is_twin = learner.is_twin
+        self.is_twin, self.heard = learner.is_twin, learner.heard
 
     def __iter__(self) -> Iterator[Batch]:
         for _ in self.with_twins():

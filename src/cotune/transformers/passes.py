@@ -41,8 +41,8 @@ class Passes:
         self._divides: bool | None = None
         self._counts = Counts() if self._workers > 1 else None
         self._has_own_backward = False
-        # All workers' labels in the owner's step under way, once that was needed.
-        self._total: float | None = None
+        # The number of the first micro-batch in the owner's step under way.
+        self._first = 0
         # Of this worker's latest step: its input tokens, operations and weighted losses.
         self.tokens, self.flops = 0, 0.0
         self.losses: list[float] = []
@@ -64,7 +64,7 @@ class Passes:
         while step.has_more:
             loaded = {rank: step.peek_at(rank, own) for rank in step.mirror.lane}
             groups = {rank: self._group(it, batches) for rank, it in loaded.items() if it}
-            self._total, labels = None, groups[job.rank][0][1] if job.rank in groups else None
+            self._first, labels = step.given, groups[job.rank][0][1] if job.rank in groups else None
             if self._counts and not step.trial:  # A copy of the process shares its connection.
                 is_all = sum(map(len, groups.values())) == len(step.loaded)
                 self._counts.post(float(labels or 0), is_all and step.taken >= step.micro_batches)
@@ -144,9 +144,10 @@ class Passes:
         """If the pass needs it."""
         if not self._has_own_backward:
             self._has_own_backward = any(isinstance(it, BackwardCFunction) for it in nodes_of(loss))
-        if self._has_own_backward and self._counts and not (self._total or self._step.trial):
-            self._total = self._counts.total(lambda: self._step.is_aborted)
-        return self._total
+        step, totals = self._step, self._step.heard
+        if self._has_own_backward and self._counts and not (totals.get(self._first) or step.trial):
+            totals[self._first] = self._counts.total(lambda: step.is_aborted)
+        return totals.get(self._first)
 
     @contextmanager
     def _noting_hooks(self) -> Iterator[None]:

@@ -30,6 +30,8 @@ class Order(NamedTuple):
     scaler: dict[str, Any]
     # Those that have changed since the last order.
     buffers: Mapping[str, Value]
+    # As in the `Learner`. It fills as the worker makes its passes.
+    heard: dict[object, Any]
     # Of the generators that this rank's passes draw from.
     states: States
 
@@ -69,6 +71,7 @@ class Twin(Engine):
                     data.step_done()
                 learner.assignment, learner.state.progress = order.assignment, order.progress
                 last, buffers = order.progress.step, {**buffers, **order.buffers}
+                learner.heard = order.heard
                 learner.buffers.write(buffers)
                 if learner.loss_scale.scaler:
                     learner.loss_scale.scaler.load_state_dict(order.scaler)

@@ -91,8 +91,9 @@ class Twins:
             self.trouble = f"no twin could be forked: {error}"
         scaler = learner.loss_scale.scaler.state_dict() if learner.loss_scale.scaler else {}
         assignment = msgspec.structs.replace(learner.assignment, spec=None)
-        self._order = Order(setting, assignment, progress, scaler, buffers, {})
-        self._start_ahead(room.passes_at_once() - 1)
+        must_hear = self._order and self._order.heard
+        self._order = Order(setting, assignment, progress, scaler, buffers, learner.heard, {})
+        self._start_ahead(0 if must_hear else room.passes_at_once() - 1)
         return None
 
     @property
