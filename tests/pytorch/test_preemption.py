@@ -82,3 +82,19 @@ def test_a_loaders_death_does_not_throw_the_script_out_while_a_signal_is_held_ba
         held.disarm()
         for number, handler in before.items():
             signal.signal(number, handler)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_child_is_ended_by_a_signal_that_comes_just_after_its_fork():
+    before = signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    (held := preemption.Preemption(25, int, int, int)).arm()
+    try:
+        for _ in range(5):
+            if not (child := os.fork()):
+                time.sleep(2)
+                os._exit(0)
+            os.kill(child, signal.SIGTERM)
+            assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGTERM
+    finally:
+        held.disarm()
+        signal.signal(signal.SIGTERM, before)

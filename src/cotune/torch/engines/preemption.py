@@ -19,6 +19,7 @@ from _signal import getsignal  # type: ignore[import-not-found]
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
+from weakref import WeakSet
 
 import torch
 
@@ -35,6 +36,8 @@ _IMPATIENT_S = 1.0
 _STUCK_SHARE = 0.4
 _SENDER = struct.Struct("3i")
 
+_armed: "WeakSet[Preemption]" = WeakSet()
+_fork = threading.local()
 _log = logging.getLogger(__name__)
 
 
@@ -126,12 +129,16 @@ class Preemption:
                 self._theirs[number] = signal.signal(number, self._handle)
         if not self._listener and hasattr(socket, "SO_PASSCRED"):
             self._listener = _Listener(self._overhear)
+        _armed.add(self)
+
+    def give_back_handlers(self) -> None:
+        for number, handler in self._theirs.items():
+            if signal.getsignal(number) == self._handle:
+                signal.signal(number, handler)
 
     def disarm(self) -> None:
         if threading.current_thread() is threading.main_thread():
-            for number, handler in self._theirs.items():
-                if signal.getsignal(number) == self._handle:
-                    signal.signal(number, handler)
+            self.give_back_handlers()
             if listener := self._listener:
                 self._listener = None
                 listener.close()
@@ -275,3 +282,21 @@ class Preemption:
                     ctypes.pythonapi.PyOS_setsig(number, None)
                 self._reminded = True
                 signal.pthread_kill(self._main or 0, number)
+
+
+def _before_fork() -> None:
+    _fork.mask = signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS if _armed else ())
+
+
+def _after_fork(is_child: bool) -> None:
+    """A handler in Python loses a signal just after a fork, or before a wait. A pool then hangs."""
+    for each in [*_armed] * is_child:
+        each.give_back_handlers()
+    signal.pthread_sigmask(signal.SIG_SETMASK, _fork.mask)
+
+
+os.register_at_fork(
+    before=_before_fork,
+    after_in_parent=lambda: _after_fork(False),
+    after_in_child=lambda: _after_fork(True),
+)
