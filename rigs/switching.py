@@ -78,10 +78,12 @@ class Switched(Toy):
     def __init__(self, rank: int, workers: int, switches: int, wrong_file: Path) -> None:
         super().__init__(rank, workers, steps=0, values=VALUES)
         self._switches, self._wrong_file, self._slipped = switches, wrong_file, -SLIP_EVERY
+        self._twinned: set[int] = set()
 
     def slip(self, step: int) -> float:
         if self.assignment.twinned:  # In one pod, and in all.
-            turn = step % MISS_EVERY
+            self._twinned.add(step)
+            turn = len(self._twinned) % MISS_EVERY
             return turn == 1 or (turn == MISS_EVERY // 2 and self.rank == self.workers - 1)
         is_due = self.assignment.mirrors and step >= self._slipped + SLIP_EVERY
         self._slipped = step if is_due else self._slipped

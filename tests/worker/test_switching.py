@@ -16,7 +16,7 @@ def test_without_the_defence_they_do(tmp_path):
 
 def test_nor_do_switches_to_twinned_steps_and_back(tmp_path):
     result = switches_live(tmp_path, workers=6, switches=12, failovers=1, twins=True)
-    assert is_clean(result) and result["twinned_steps"] and result["switches"] == 12, result
+    assert is_clean(result) and result["misses"] and result["switches"] == 12, result
 
 
 def test_nor_do_switches_to_mirrored_steps_and_back(tmp_path):
