@@ -26,7 +26,10 @@ The ballot is that of [a summed step](one-trip.md), with every rank's own tally,
 The price is that a pod can miss after another has committed. So each pod keeps its sum for one step, and a pod that missed takes it, one way. Only if all pods missed do they exchange their gradients.
 Either way the step has one version and no abort, and no pass is made again. Both cross at 32 bits, with zeros left out. A packed 16 bits would take a third of the time, but another pod may have applied the exact sum, and the saved version says 32.
 
-A miss thus costs about three packed sums, and twinning pays until about one step in three misses. So four misses in twelve steps end it. That is reasoned, and not fitted. The tuner also counts the bytes of rarer ones.
+A miss thus costs about three packed sums, and twinning pays until about one step in three misses. So four misses in twelve steps end it. That is reasoned, and not fitted.
+
+The tuner counts the bytes of rarer ones, which at first was not enough. A tester's script missed in every fifth step, and took 59 s for a plain sum's 23. Its sums packed into 4 bits, but a job that has never summed expects 11, so the tuner never left.
+A job whose misses take over 2 bits a value now hopes for 4, a figure taken from that script, and so tries a sum. The script then took 17 s for 15 (live training at 10 Mb/s, one run each, the second on a quieter machine).
 
 Each worker learns which way its pod goes from a parcel, before its attempt begins. A mirrored pod learns that from an abort, but a worker can miss an abort. Here it would then have given its lane's sum in place of its own gradient.
 
@@ -84,6 +87,8 @@ The explorer judges these steps as it does summed ones, with no allowance. Its t
 | --- | --- |
 | `benchmarks/explore.py --twins`, 1,500 schedules from seed 0 | **Three failed,** in jobs of one pod or before any twinned step. |
 | with `--rank-state`, `--machines`, `--grows` and `--patient`, 300 each | **Three failed.** All were of those kinds. |
+| `benchmarks/switches.py --twins --switches 100 --failovers 2`, at 256 workers | 445 steps, 114 of them twinned and 8 missed, with no mixed round or wrong sum. |
+| the audit, seed 6602 for 180 s, with five jobs that twin in place of its usual ones | No breach in 1,609 twinned rounds through 117 faults. Their twins erred on purpose. It gave no verdict, as most spoilers need the usual jobs. |
 | builds that skip the check, forget a sum at the commit, or do not hear a late miss | Each is caught. |
 
 Equal weights do not show a skipped check. So each worker's history has the hashes that it added, and `cotune check` compares them with their ranks' own.

@@ -149,6 +149,17 @@ def test_a_job_that_can_twin_needs_no_word_for_it_but_any_word_on_mirroring_ends
     assert landings(mirror=True) == landings(Overrides(mirror=True)) == {"mirror"}
 
 
+@pytest.mark.parametrize(("every", "tries_a_sum"), [(5, True), (40, False)])
+def test_a_job_whose_twins_often_miss_expects_a_packed_sum_to_send_less(every, tries_a_sum):
+    timing, job = Timing(), spec()
+    for step in range(1, 40 + every // 2):
+        sent = (Transfer(0, 1500 if step % every else job.gradient_bytes, 0.01),)
+        measured = Measurement("job", 1, step, 1, TWINNED, 0.6, 0.3, 0.0, sent, Signals(1.0))
+        timing.observe(measured, job)
+    packed, twinned = timing.predict(Grid([PACKED, TWINNED]), job).sent_bytes
+    assert (packed < twinned) == tries_a_sum
+
+
 def test_a_mirrored_steps_long_update_is_known_at_once():
     assert timed(spec(), MIRRORED, 0.001, steps=3).own_s[1] == pytest.approx(0.011, rel=0.01)
 

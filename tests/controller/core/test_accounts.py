@@ -52,7 +52,7 @@ def test_a_link_that_is_slower_than_predicted_does_not_turn_a_saving_into_a_loss
     totals = run(tuned(), range(1, 101), TUNED._replace(round_s=5.0))
     assert totals.least_saved_s == totals.saved_s == totals.most_saved_s == 0
     assert list(savings.job_lines(totals, SAFE, None))[1:] == [
-        "No saving is estimated for 100% of the time: its rounds were mispredicted."
+        "No saving is estimated for 100% of the time: the tuner mistimed its rounds."
     ]
 
 

@@ -98,6 +98,6 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
     if missed := totals.contradicted_s / totals.seconds:
-        yield f"No saving is estimated for {missed:.0%} of the time: its rounds were mispredicted."
+        yield f"No saving is estimated for {missed:.0%} of the time: the tuner mistimed its rounds."
     if (unpriced := totals.unpriced_s / totals.seconds) > _NOTABLE:
         yield f"No prediction is known for {unpriced:.0%} of the time; it may have saved nothing."

@@ -52,6 +52,8 @@ _MISS = 1.1
 _WARY_ROUNDS = 10
 # Any model packs into so many bits, but only sums can show that, and the first few are not packed.
 _PACKED_BITS, _UNPACKED_ROUNDS = 11.0, 6
+# A small batch's gradient has few factors, and may pack into so few.
+_FEWEST_PACKED_BITS = 4.0
 # A mirrored step that sent so many bits a value had to sum. The cause may pass, so that is
 # forgotten over so many rounds of other kinds.
 _LEAST_REDONE_BITS, _REDONE_ROUNDS = 2.0, 200
@@ -340,7 +342,10 @@ class Timing(Struct, array_like=True):
         """A job that keeps off the link would never make packed sums, if it counted on 16 bits."""
         is_new = self.pod_s.get(rung, Mean()).count < _UNPACKED_ROUNDS
         will_pack = rung == HALF_BITS and is_new and (self.off_spine_s.count or self.twinned.count)
-        return min(self._bits(spec, rung), _PACKED_BITS if will_pack else math.inf)
+        # One whose twins often miss has little to lose by finding out if it packs better.
+        misses = self.redone_bytes >= _payload_bytes(spec, _LEAST_REDONE_BITS)
+        hoped = _FEWEST_PACKED_BITS if misses else _PACKED_BITS
+        return min(self._bits(spec, rung), hoped if will_pack else math.inf)
 
     def _bits(self, spec: JobSpec, rung: float) -> float:
         """What a rung should really send. A model that takes more at one bound does at all, and one
