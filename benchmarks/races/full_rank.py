@@ -8,6 +8,7 @@ import os
 import pkgutil
 import sys
 import traceback
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from importlib import import_module
@@ -84,7 +85,8 @@ def _load_all():
     torch.set_num_threads(1)
     for name in "cotune.torch", "cotune.worker", "cotune.codecs", "cotune.collective":
         for module in pkgutil.walk_packages(import_module(name).__path__, f"{name}."):
-            import_module(module.name)
+            with suppress(ImportError):  # Some are for other processors.
+                import_module(module.name)
     workload = student(4096, 1, 1)
     model = workload.model()
     optimizer, _ = workload.scheduled_optimizer(model)
