@@ -40,7 +40,33 @@ Those figures are the earlier ones, and the tuner's first guess at such a step s
 
 ## Figures
 
-`benchmarks/outage.py down` times it live.
+This is live training by `benchmarks/outage.py down --seconds 600`, on three cores. Two jobs have 2+2 workers and micro-batches of 125 ms of sleep, and each of three pods has a replica and two store nodes.
+The limit is stock DDP in one pod with the same batch, which ran beside them. Before, such jobs took two steps or none in an outage of 40 s.
+
+| | pinned to mirror | summing at the cut |
+| --- | --- | --- |
+| pace over DDP's, on quiet cores | 0.956 | 0.963 |
+| the same in an earlier run, beside the explorer | 0.929 | 0.941 |
+| steps done again; breaches | 0; 0 | 0; 0 |
+| final weights, in both runs | an unbroken run's, bit for bit | equal on all ranks |
+
+Where the first job's time went, in the quiet run. The two workers of a pod were within 0.02 s of each other wherever we timed both, so there is no tail.
+
+| phase | ends after | it waited for |
+| --- | --- | --- |
+| from the cut: the other pod is given up | 3.6 s | five unanswered pings |
+| the pod regroups; its first step ends | 7.3; 7.5 s | the leader's silence. It was in this pod, so it spoke until its lease ran out, and 4.5 s followed. In another run it was elsewhere, and the wait ended 3.6 s sooner |
+| 2,231 steps alone: the typical one, and the slowest 1% | 267; 286 ms | 259 ms of passes, 4.4 of summing in the pod, 4.4 of update and 0.7 for the slower worker. No disk and no spine. DDP's took 259 and 276 ms |
+| from the heal: a leader is elected | 6.4 s | the ledger. The pod trained on meanwhile. It took 1.1 s in the earlier run |
+| a generation with all ranks begins | 7.0 s | the step under way |
+| the other pod has the state | 8.8 s | the spine. Two jobs' 2 MB need 1.6 s at 20 Mb/s, and took 1.8 s, for which both stood still |
+| all have taken a step; a checkpoint is acknowledged | 9.1; 9.9 s | the passes; the store |
+
+So 1.2% of the pace goes to noticing the cut, and 3.1% to what a step costs over DDP's.
+
+**In the explorer,** 6 of 1,800 schedules with `--mirrors --outages` failed as they were first run, and one of 100 with `--rests` too. One showed a true bug, which is fixed: a late copy of an old request used up the other side's wait.
+In one the judge did not know that a lone pod had gone on from a displaced worker's step. Two left a signal's step only in a stash, one crawled past its deadline, and one had no word in `status` while all were cut off from the leader. Those four are still open.
+So is seed 14019, in which a second save began behind a lone pod that had just come back. The other side had won by then, but the judge asks for more.
 
 ## A flooded spine
 

@@ -144,7 +144,7 @@ A model that wrote none of these read them. The repairs that it made have had no
 | a busy script's snapshot, herding's moves, the switches' count, the replay's check vector | As strict, or stricter |
 
 **Eight of the explorer's 1,500 schedules** with `--mirrors` from seed 2000 still fail, where nine did. Four of them have one pod, and so mirror nothing. Six leave a step only in a stash, after several faults within a grace or a very slow upload.
-In 2769 a paused lead woke and began a generation behind the others, and the next one had their steps. The last is 2705. Those of 0.5.1 failed in [like ways](the-explorers-excuses.md#from-seed-7300000).
+In 2769 a paused lead woke and began a generation behind the others, and the next one had their steps. That is fixed: a lead that hears of another's generation now waits a second before it overrules it. The last is 2705. Those of 0.5.1 failed in [like ways](the-explorers-excuses.md#from-seed-7300000).
 
 The audit was also run with eight other jobs, for 150 s on five busy cores. They mirrored on even and uneven pods, with `state`, with one pod's sums rarely or always off, rested, or switched between all kinds.
 Seed 7101, before these repairs, had 4,289 rounds and 90 faults. Seed 7102, after them, had 1,542 and 85. Neither had a mixed round, a wrong sum, an unsaved setting, a wrong checkpoint or a rate over its grant, though no grant was nearly used up.

@@ -31,7 +31,10 @@ A `break` has no good answer. The ranks that leave may have no step to give, and
 
 Of 1,800 random schedules with `rests=True`, seeds 1000 to 1899 and 2000 to 2899, four had the resting ranks begin a generation while a rank that computed still lived. Three had a firewall that rejects, whose refusal looks like a dead rank's door.
 In one of those the controller could not hear that rank either, and its steps were done again. The others were about to go back anyway, or lost one step. The ledger fenced the old generation each time, and no result was wrong.
-To trust no refusal would make every real loss of the pod cost the 120 s for which a silent holder is awaited. That is not settled.
+To trust no refusal would make every real loss of the pod cost the 120 s for which a silent holder is awaited. 
+So a refusal from afar now needs a second witness: the leader has seen the lead's connection close, or knows its generation to be over. Ranks that rested also wait for a pod that has diverged, whose copy is later than the checkpoint.
+Seeds 1127, 1682 and 2211 pass by those two changes, and 2535 and 2760 had stopped failing before them. Of 450 further schedules one failed, seed 2432: the pod was found alive with one step, which may always be done again.
+Three of 900 passed their deadline, as a random policy kept a crawling pod at work.
 
 Two judges were changed for rest. A generation may have no rank of the one before, if that one rested and all of its ranks are dead. And a resting rank's old step need not be saved for a second launch, if the awake ranks trained on from it.
 
