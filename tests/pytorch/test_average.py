@@ -213,10 +213,7 @@ def test_what_the_script_writes_is_kept(resumes, setting):
     np.testing.assert_allclose(trained(job, 1)[0].bias.detach(), 5, atol=0.01)
 
 
-_UNAVERAGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no average keeps it")
-
-
-@pytest.mark.parametrize("settles", [False, pytest.param(True, marks=_UNAVERAGED)])
+@pytest.mark.parametrize("settles", [False, True])
 def test_a_job_that_meets_its_target_in_its_first_step_ends_with_that_model(settles):
     (judged,) = path(job := job_of(), 1)
     if settles:
