@@ -77,7 +77,7 @@ The round's own three passes take 5.7 ms for a limit of 4.1. The rest of a step 
 | writing the result while each piece is in the cache | 0.4 to 0.8 ms of 4.2, in a trial of the loop alone. It serves only pods of one worker, so it was left out. |
 | pieces of 64 kB in place of 256 kB | None. |
 
-**What stands in the way** is the second pass itself. A job on two pods does four passes a step, so it needs four cores to take less than twice its compute. Small models also pay about 12 ms for those passes over memory, against a pass of 20.
+**What stands in the way** is the second pass itself. A job on two pods does four passes a step, and the headline fleet has 2.7 cores for each job. `lion-lm` also pays 10.6 ms for the passes over memory above, against 19 for its own pass.
 
 ## Evidence
 
@@ -89,7 +89,8 @@ The explorer judges these steps as it does summed ones, with no allowance. Its t
 | with `--rank-state`, `--machines`, `--grows` and `--patient`, 300 each | **Three failed.** All were of those kinds. |
 | `benchmarks/switches.py --twins --switches 100 --failovers 2`, at 256 workers | 445 steps, 114 of them twinned and 8 missed, with no mixed round or wrong sum. |
 | the audit, seed 6602 for 180 s, with five jobs that twin in place of its usual ones | No breach in 1,609 twinned rounds through 117 faults. Their twins erred on purpose. It gave no verdict, as most spoilers need the usual jobs. |
-| builds that skip the check, forget a sum at the commit, or do not hear a late miss | Each is caught. |
+| builds that skip the check, forget a sum at the commit, or do not hear a late miss | The explorer catches each. At 256 live workers, `cotune check` caught the first at its first twinned step. |
+| live jobs with no option, one run each | On an idle link, none of 300 steps was twinned. At 10 Mb/s, 298 were. Under nodes of 0.5.1 a job summed, even one that was pinned to twin. |
 
 Equal weights do not show a skipped check. So each worker's history has the hashes that it added, and `cotune check` compares them with their ranks' own.
 
