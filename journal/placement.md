@@ -32,3 +32,14 @@ Under this cap no last step reached the store within the grace, so each relaunch
 A live job has no recording. But one with a budget runs it whatever the harm, so its time needs none: its loss is a straight line that is the same at every setting. A job that only a target ends is pinned at its present setting instead.
 
 Packing is a fixed number of bits for each job, measured where the job is live. A recording's `bits` are bits on the wire, so a job with a recording and a target packs only if its scenario says so.
+
+## Jobs that keep off the link
+
+A model that read this code as an operator would found that the forecast knew only senders. A mirrored step follows the smallest pod, and not the bytes.
+So `place` could take a partner from pods of 4+4 to 7+1, which makes its steps four times longer, and forecast no change. It also promised a tenth to a job that went from 1+1+1+1 to 2+1+1, and gained nothing.
+A forecast is now the best of sending, mirroring and rest. No swap may slow a job, and one that gains nothing is listed only if a later one needs it.
+A job that now mirrors is never forecast to send, as its sums have not been timed.
+
+A snapshot had four like faults. Every uneven job could rest in it, rank 0 was always in the lowest pod, there was no round trip, and a link with no monitor was idle.
+That link now gets the tuner's own estimate, which made a simulated run 16% too quick, where an idle link is four times too quick on the wire.
+A twin on a core of its own is still simulated as sharing its worker's, so such a job's forecast is too slow.

@@ -78,6 +78,8 @@ def _beside_one_pod(job: JobStatus) -> Iterator[str]:
     yield "The same batches take, by estimate:"
     for how, (workers, seconds) in runs.items():
         yield f"  {duration(seconds, 2)} and {worker_time(workers * seconds, 2)} {how}"
+    if profile.may_rest and profile.pod_sizes.get(profile.first_pod or 0, size) < size:
+        yield f"Rank 0's pod computes while the others rest, so launch rank 0 in pod {pod}."
 
 
 def _why_the_spine_is_slow(explanation: Explanation) -> str:

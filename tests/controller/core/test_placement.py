@@ -4,11 +4,13 @@ import random
 from collections import Counter
 from itertools import permutations
 from math import prod
+from types import SimpleNamespace
 
 import pytest
 
+from cotune.cli.diagnosis import _beside_one_pod
 from cotune.controller.core.placement import WORTH_MOVING, Profile, swaps
-from cotune.core.accounts import Work
+from cotune.core.accounts import Totals, Work
 
 WORK = Work(0.9, 0.1)
 
@@ -130,3 +132,10 @@ def test_a_swap_that_gains_nothing_is_listed_only_on_the_way_to_one_that_does():
     found = swaps(fleet | {"b": Profile({3: 1}, 1.0, WORK)})
     assert [it.moves[0].forecast_s for it in found[:2]] == pytest.approx([3.7, 1.9])
     assert [it.restarts for it in found[:2]] == [2, 1]
+
+
+@pytest.mark.parametrize(("first_pod", "is_told"), [(0, True), (1, False)])
+def test_a_job_that_rests_is_told_to_put_rank_0_in_its_largest_pod(first_pod, is_told):
+    profile = mirroring(1, 3, may_rest=True, first_pod=first_pod)
+    job = SimpleNamespace(profile=profile, workers=4, totals=Totals(batches=10))
+    assert ("launch rank 0 in pod 1" in " ".join(_beside_one_pod(job))) == is_told
