@@ -257,6 +257,8 @@ CODED, AWAY = Setting(2.7, 1), (MIRRORED, 5, None, 0.0)
         ([AWAY, (PACKED, 2, None, 0.1), AWAY], PACKED, 11),
         ([AWAY, (PACKED, 20, None, 0.1), AWAY], PACKED, 16),
         ([(PACKED, 20, 7, 0.1), AWAY, (PACKED, 2, None, 0.1), AWAY], PACKED, 7),
+        ([AWAY, (CODED, 2, 8, 0.1), AWAY], CODED, 2.7),
+        ([(CODED, 12, 8, 0.1), AWAY], CODED, 2.7),
         ([(CODED, 40, 2, 0.1), AWAY, (CODED, 5, 6, 0.1), AWAY], CODED, 2),
         ([(CODED, 40, 2, 0.1), AWAY, (CODED, 90, 6, 0.1)], CODED, 6),
     ],

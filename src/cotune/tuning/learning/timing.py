@@ -50,10 +50,12 @@ _MOST_DISTANCE = 0.9
 _MISS = 1.1
 # A bounded coder's first so many steps take more bits.
 _WARY_ROUNDS = 10
-# Any model packs into so many bits, but only sums can show that, and the first few are not packed.
-_PACKED_BITS, _UNPACKED_ROUNDS = 11.0, 6
+# Any model packs into so many bits, but only sums can show that.
+_PACKED_BITS = 11.0
 # A small batch's gradient has few factors, and may pack into so few.
 _FEWEST_PACKED_BITS = 4.0
+# Packing has begun after so many rounds, and a bounded coder has settled.
+_UNPACKED_ROUNDS, _UNSETTLED_ROUNDS = 6, 25
 # A mirrored step that sent so many bits a value had to sum. The cause may pass, so that is
 # forgotten over so many rounds of other kinds.
 _LEAST_REDONE_BITS, _REDONE_ROUNDS = 2.0, 200
@@ -110,8 +112,8 @@ class Timing(Struct, array_like=True):
     kept_off: bool = False
     # A twinned step before its update, over its own passes. Twins may have cores of their own.
     twinned: Mean = field(default_factory=Mean)
-    # Since it last kept off the link, if it has.
-    rounds_back: int = _WARY_ROUNDS
+    # Since it last kept off the link.
+    rounds_back: int = 0
 
     @property
     def is_measured(self) -> bool:
@@ -147,8 +149,8 @@ class Timing(Struct, array_like=True):
         if keeps_off and not (self.kept_off and sent >= _payload_bytes(spec, _LEAST_REDONE_BITS)):
             sent, busy_s = 0, 0.0
         self.kept_off, self.rounds_back = keeps_off, 0 if keeps_off else self.rounds_back + 1
-        if keeps_off and self.slack_s[0].count and self.slack_s[0].value < 0:
-            self.slack_s[0].value *= 1 - 1 / _WAITS_ROUNDS
+        if keeps_off:
+            self._forget_the_worst()
         distance_s = min(float(trips_s(sent, self.round_trip_s)), _MOST_DISTANCE * busy_s)
         busy_s -= distance_s
         self.latest[0].add(step.step_s, 2)
@@ -214,7 +216,8 @@ class Timing(Struct, array_like=True):
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
     ) -> None:
         setting, slack, (sent, busy_s, distance_s) = step.setting, self.slack_s[0], crossing
-        if not self._is_warming(setting):
+        # Back on the link its coder begins anew, and only a settled one says what a stay sends.
+        if not self._has_kept_off or self.rounds_back > _settling_rounds(setting.bits):
             self._observe_bytes(setting, spec, step.signals.sent_bits, sent)
         _add(self.pod_s, setting.bits, parts.pod_s)
         _add(self.coding_s, setting.bits, parts.coding_s)
@@ -223,11 +226,18 @@ class Timing(Struct, array_like=True):
         if parts.spine_s > step.step_s / 50 or slack_s > _or_zero(slack):
             _warmly(slack, slack_s)
 
-    def _is_warming(self, setting: Setting) -> bool:
-        """Back on the link, its coder begins anew. What it sent when settled still holds."""
-        rounds = _WARY_ROUNDS if setting.form else _UNPACKED_ROUNDS
-        settled = self.sent_bits.get(setting.bits, Mean()).count >= rounds
-        return settled and self.rounds_back <= rounds
+    @property
+    def _has_kept_off(self) -> bool:
+        return bool(self.off_spine_s.count or self.twinned.count)
+
+    def _forget_the_worst(self) -> None:
+        """Or what drove it off the link would keep it off: long waits, and a new coder's bytes."""
+        if self.slack_s[0].value < 0:
+            self.slack_s[0].value *= 1 - 1 / _WAITS_ROUNDS
+        for rung, mean in list(self.overhead.items()) if not self._has_kept_off else ():
+            if mean.count < _settling_rounds(rung):
+                del self.overhead[rung]
+                self.sent_bits.pop(rung, None)
 
     def _observe_bytes(
         self, setting: Setting, spec: JobSpec, sent_bits: float | None, sent: int
@@ -340,8 +350,7 @@ class Timing(Struct, array_like=True):
 
     def _settled_bits(self, spec: JobSpec, rung: float) -> float:
         """A job that keeps off the link would never make packed sums, if it counted on 16 bits."""
-        is_new = self.pod_s.get(rung, Mean()).count < _UNPACKED_ROUNDS
-        will_pack = rung == HALF_BITS and is_new and (self.off_spine_s.count or self.twinned.count)
+        will_pack = rung == HALF_BITS and rung not in self.overhead and self._has_kept_off
         # One whose twins often miss has little to lose by finding out if it packs better.
         misses = self.redone_bytes >= _payload_bytes(spec, _LEAST_REDONE_BITS)
         hoped = _FEWEST_PACKED_BITS if misses else _PACKED_BITS
@@ -416,6 +425,10 @@ def repeats(spec: JobSpec, kind: StepKind) -> int:
 
 def _lane(spec: JobSpec, lanes: int) -> int:
     return math.ceil(spec.workers / lanes) if lanes else 1
+
+
+def _settling_rounds(rung: float) -> int:
+    return _UNSETTLED_ROUNDS if rung < HALF_BITS else _UNPACKED_ROUNDS
 
 
 def _payload_bytes(spec: JobSpec, bits: float) -> float:
