@@ -37,7 +37,11 @@ Pods of 1+1 took 1.56, 3+1 took 1.69, 4+4 took 1.81, and four pods 2.66. The wor
 
 To save time, `alone` and `one-pod` ran beside `precision-only`, and the cores were full for a fifth of that run. `alone` then took 136 s, which would make `joint` 1.67 times compute. We report it over the padded 124 s instead.
 `precision-only` was stopped after 390 s, when its unfinished exact jobs had made two fifths of their steps. Its 356 s counts the rest of each budget at the pace of compute, and so is a weak lower bound.
-Two jobs on pods of 3+1 ended 4% *below* DDP's loss, which we did not trace. Seeds 173 and 179 were not run.
+Two jobs on pods of 3+1 ended 4% *below* DDP's loss.
+
+We traced that later. No job on those pods is exact at that seed. In two more runs, the lowest was a coded `nbeats-sales`, at 0.960 and 0.974 of DDP's loss. Its recipe magnifies rounding:
+stock DDP ended at 0.0820 on that machine and at 0.0798 on another, with the same seed, and cotune's runs ended at 0.0787 to 0.0808. So the reference was high. The next was a `mixer-cloth` that streams, at 0.977 to 1.003.
+That recipe does not magnify rounding, so it can test rest itself: pinned there on 3+1, it ended at 0.07478330, where DDP gives 0.07478333.
 
 ## The final headline runs
 

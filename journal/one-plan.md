@@ -61,3 +61,58 @@ the latest job took 1.12 of its time. Taking turns gains nothing that these runs
 - *The forecast hardly matters.* That held while every move had a cost. Live, under waves of 25 s, jobs summed for 10 to 20 s into a full link, as the waves were averaged.
 - *The simulator would show the tuner's faults.* Three appeared only live. A sum's bytes are counted a step late, and passed for a mismatch. As they then decayed to
   1e-12, rounding made the price of a byte -1e17, and the largest jobs went back to 32 bits. And a step that sends no frame reported a round trip of 0, so jobs tried sums at 70 ms.
+
+## Where the mixed fleet's time goes
+
+Live training of e738cab4 at seed 167 on 32 cores. Parts are percentages of the padded micro-batches that ran, so 100 is the limit with no link at all.
+
+| jobs | time over padded compute | computing, repeats included | slowest worker | coding and pod | spine | update |
+| --- | --- | --- | --- | --- | --- | --- |
+| exact | 2.63 | 262 | 0 | 2 | 9 | 3 |
+| coded | 2.03 | 152 | 14 | 8 | 25 | 5 |
+| batch may grow | 1.99 | 151 | 12 | 2 | 14 | 3 |
+| tolerance | 1.36 | 110 | 6 | 1 | 8 | 10 |
+| only a target | 0.84 | 104 | 2 | 0 | 5 | 9 |
+| four pods | 2.66 | 258 | 1 | 5 | 24 | 4 |
+| all | 1.83 | 177 | 6 | 3 | 11 | 5 |
+
+The fleet is busy, and not waiting: most of its excess is repeated passes. The last jobs to end are exact ones on four pods, whose mirrored step takes 1,065 ms for a micro-batch of 250.
+Their sums took 709 ms, and each carries 1.5 gradients over every link. The fleet used 42% of what tenants left while all jobs ran, and the simulator uses 67%.
+A sum pays only if it crosses in less than the passes that it saves, so the link must stay partly idle.
+
+The worst job against `one-pod` rests on pods of 3+1. Four micro-batches take three workers two turns, and DDP cuts them into thirds, so 1.5 is that job's limit unless a micro-batch may be cut.
+
+## What is left to gain
+
+Simulated, with the seen models at seeds 1 to 3, each change alone. Differences of under 0.01 are noise.
+
+| change | over padded compute | reversals a job-minute |
+| --- | --- | --- |
+| none | 1.804 | 0.60 |
+| told the load ahead and each setting's cost | 1.758 | 0.40 |
+| a sum overlaps two thirds of a micro-batch | 1.741 | 0.56 |
+| it overlaps 20 ms, which is about these padded jobs' backward pass | 1.784 | 0.60 |
+| priorities range over a million, which is nearly an order | 1.798 | 0.60 |
+| any number of jobs may move at once | 1.804 | 0.67 |
+| no margin on a return, a reversal or a recent move | 1.794 | 1.01 |
+| the forecast follows every change within a second | 1.788 | 1.12 |
+
+So overlap was not built: it could gain 3.5%, and 1% in this benchmark. No rule of the planner costs more than 1%.
+
+## Jobs that never came back
+
+The simulator's coders cost the same in every step, so it showed none of this. Replaying live histories through the tuner did.
+What a job measures just before it leaves the link is its worst, and it then measures nothing more.
+
+- A job that had only mirrored counted on 16 bits, where packing sends 11 or fewer.
+- A coder begins anew at each return, and first sends two or three times its usual bits. In two of six small live runs, a coded job left after two such steps and mirrored for the rest of its run.
+- The long waits that drove a job off were charged to every later sum.
+- Streamed pieces of 20 kB took 30 to 60 ms on busy machines, which passed for a link a third as fast as its monitor said. The tuner then expected 0.95 MB/s for a sum that got 3.4.
+
+Now only a settled coder's bytes count, waits are forgotten over 50 steps, and small crossings do not overrule a monitor.
+Our first version of the first fix also learned its own guess as an overhead, which cancelled it. One live run of that took 1.89 where the old code took 1.83, with every pass 2.5% slower too.
+
+## Quick waves
+
+Twenty jobs followed waves of 7 s, a tenth at a time, and so were always late. They took 2.42 times their compute, where mirroring throughout takes 2.05, and reversed 4.2 times a job-minute (simulated).
+After four turns of under 12 s each, the forecast now averages them, which gives 2.15 and 0.56. The first two waves are still chased.
