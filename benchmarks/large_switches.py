@@ -23,7 +23,6 @@ from statistics import median
 from threading import Thread
 
 import torch
-from large_step import MALLOC
 from large_step_rank import SLACK, Made, Model
 from step import be_a_tenant
 from xxhash import xxh3_64_intdigest
@@ -108,7 +107,7 @@ def pin_in_turn(options):
 
 def start(options, place):
     rank, workers = options.place * options.workers + place, len(options.hosts) * options.workers
-    variables = MALLOC | {
+    variables = {
         "RANK": rank,
         "WORLD_SIZE": workers,
         "MASTER_ADDR": options.hosts[0],

@@ -92,7 +92,8 @@ class Streamed:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
         self._sharding.take_back()
-        self._weights, self._is_apart, self._counters = None, False, _Counters()
+        self._drop_weights()
+        self._is_apart, self._counters = False, _Counters()
         parameters = self._learner.gradients.parameters
         self._match = Match(*(each.numel() for each in parameters))
         # The second is of the last update.
@@ -348,7 +349,11 @@ class Streamed:
                 self._weights.show_agreed()
             self._take_passes_back()
             if not self._is_apart:  # Summed steps may follow, with no restore between.
-                self._weights = None
+                self._drop_weights()
+
+    def _drop_weights(self) -> None:
+        """The coder refers to their memory too."""
+        self._weights, self._stream = None, cast(Stream, None)
 
     def state(self) -> dict[str, Any] | None:
         """Beside the agreed weights, all that a worker needs to stream on in this one's place.
