@@ -67,6 +67,9 @@ So 1.2% of the pace goes to noticing the cut, and 3.1% to what a step costs over
 **In the explorer,** 6 of 1,800 schedules with `--mirrors --outages` failed as they were first run, and one of 100 with `--rests` too. One showed a true bug, which is fixed: a late copy of an old request used up the other side's wait.
 In one the judge did not know that a lone pod had gone on from a displaced worker's step. Two left a signal's step only in a stash, one crawled past its deadline, and one had no word in `status` while all were cut off from the leader. Those four are still open.
 So is seed 14019, in which a second save began behind a lone pod that had just come back. The other side had won by then, but the judge asks for more.
+On the last build, 300 fresh schedules with outages passed. Of the 1,500 with `--mirrors` from seed 2000, five failed where eight had: each leaves a signal's step only in a stash, after several faults or a very slow upload.
+
+**The audit,** with seed 6202 for 150 s on three cores, found no breach in 1,076 rounds and 99 faults. It **failed,** as only 60 rounds streamed, so that eleven promises' edits of the record found nothing to spoil or went unnoticed. No step there was lost alone, so only its own tests have tried that rule.
 
 ## A flooded spine
 
