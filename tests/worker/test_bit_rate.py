@@ -145,18 +145,6 @@ def test_a_link_that_carries_the_settings_bits_is_never_short(capacity, straggli
     assert not any(are_short)
 
 
-@pytest.mark.parametrize("capacity", [0.5 * BITS, 3 * BITS])
-def test_a_wait_for_on_time_pieces_calls_for_factors_only_if_the_late_ones_do_not_fit(capacity):
-    rate, are_short = BitRate(), []
-    for step in range(100):
-        share = 0.5 if rate.is_short else 1
-        rate.crossed(OWN_S * share * rate.choose(BITS, sent_share=share) / capacity)
-        rate.judge_link(BITS, rate.strain)
-        rate.observe(OWN_S, step, step + 0.15 * OWN_S)
-        are_short.append(rate.is_short)
-    assert set(are_short[30:]) == {capacity < BITS}
-
-
 @pytest.mark.parametrize("share", [0.8, 0.85, 0.9, 0.95, 1.0])
 def test_a_link_that_nearly_suffices_seldom_changes_the_coder(share):
     are_short, _, _ = factored_steps([share * BITS] * 500)

@@ -59,8 +59,6 @@ class BitRate:
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
         self.strain = 0.0
-        # The same, by the time that its bytes have taken, if it sends any.
-        self._timed_strain = inf
         self._load, self._short_steps = 1.0, 0
 
     @property
@@ -78,12 +76,8 @@ class BitRate:
         self._held_ahead_s = now - max(since, self._due_at)
 
     def judge_link(self, bits: float, strain: float) -> None:
-        """By the setting's `bits` and the highest `strain` on any ballot.
-
-        On-time pieces wait in any queue, and factors spare none of those. So a sender also goes by
-        how long its bytes take to cross.
-        """
-        self._load += _LOAD_GAIN * (bits * min(strain, self._timed_strain) - self._load)
+        """By the setting's `bits` and the highest `strain` on any ballot, so all workers agree."""
+        self._load += _LOAD_GAIN * (bits * strain - self._load)
         self._short_steps = SHORT_STEPS if self._load > _SHORT_LOAD else self._short_steps - 1
 
     def crossed(self, busy_s: float) -> None:
@@ -91,13 +85,10 @@ class BitRate:
         known_s = busy_s if self._crossing_s == inf else self._crossing_s
         self._crossing_s = known_s + _CROSSING_GAIN * (busy_s - known_s)
 
-    def observe(self, own_s: float, posted_at: float, now: float, bought: float = 0.0) -> None:
-        """The step's pieces are in too. `own_s` is its time without waiting, and it has lately
-        sent `bought` bits beside those chosen here."""
+    def observe(self, own_s: float, posted_at: float, now: float) -> None:
+        """The step's pieces are in too. `own_s` is its time without waiting."""
         held_s, self._held_ahead_s = self._held_ahead_s + now - max(posted_at, self._due_at), 0.0
         self._has_room = self._crossing_s <= HARMLESS_WAIT * own_s
-        if own_s > 0 and self._bits_before:
-            self._timed_strain = self._crossing_s / own_s / (self._bits_before + bought)
         if self._fits and own_s > 0:
             self._follow(held_s / own_s)
         elif held_s > HARMLESS_WAIT * own_s and self._bits_before:

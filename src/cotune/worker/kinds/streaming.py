@@ -52,7 +52,7 @@ class Streaming:
         self._rate, self._least_bits = BitRate(), inf
         # The other pods' highest strain, in the last step.
         self._elsewhere = 0.0
-        self._rate_share, self._bought_bits = 1.0, 0.0
+        self._rate_share = 1.0
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
 
@@ -95,7 +95,7 @@ class Streaming:
             self._note_sent(stamp, late)
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at - ahead_s, posted + waited_s
-        self._rate.observe(self._own_s, posted, self._committed_at, self._bought_bits)
+        self._rate.observe(self._own_s, posted, self._committed_at)
         verdict, vote = self._pod_round.commit(ballots.values(), ahead_s + waited_s)
         arrivals = Arrivals(
             due,
@@ -158,8 +158,8 @@ class Streaming:
         self._rate_share = applied.rate_share
         if applied.signals.rate_has_fallen:  # Harm may then last.
             self._least_bits = inf
-        self._bought_bits = 0.0 if sending.is_pinned else applied.signals.bought_bits
-        sent_bits = sending.on_time_bits + sending.late_bits + self._bought_bits
+        sent_bits = sending.on_time_bits + sending.late_bits
+        sent_bits += 0.0 if sending.is_pinned else applied.signals.bought_bits
         return replace(applied, signals=replace(applied.signals, sent_bits=sent_bits))
 
     def _sending(self, on_time_bits: float, late_bits: float) -> Sending:
