@@ -1,7 +1,7 @@
 """Whether the machine has memory and cores for twins."""
 
 import os
-import resource
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -10,20 +10,22 @@ import torch
 
 # A twin may come to take this many times its worker's memory, and is then forked anew.
 GROWTH = 1.5
-# By a hierarchy's controllers: its folder, the files of its limit and use, and its spare cache.
+# By a hierarchy's controllers: its folder, the files of its limit and use, and its cache.
 _CGROUPS = {
-    "": ("/sys/fs/cgroup", "memory.max", "memory.current", "inactive_file"),
+    "": ("/sys/fs/cgroup", "memory.max", "memory.current", "active_file"),
     "memory": (
         "/sys/fs/cgroup/memory",
         "memory.limit_in_bytes",
         "memory.usage_in_bytes",
-        "total_inactive_file",
+        "total_active_file",
     ),
 }
 
 
 def peak_bytes() -> int:
-    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+    """Without mapped files, such as a dataset's, whose pages a twin shares."""
+    own = _fields(Path("/proc/self/status"))
+    return own["VmHWM:"] - own["RssFile:"] << 10
 
 
 def has_memory_for(twins: int) -> bool:
@@ -50,8 +52,10 @@ def _limits() -> Iterator[tuple[int, int]]:
             for folder in (Path(root + str(it)) for it in (path, *Path(path).parents)):
                 with suppress(OSError, ValueError, KeyError):  # It has no limit.
                     most, used = (int((folder / it).read_text()) for it in (limit, use))
-                    yield most, used - _fields(folder / "memory.stat")[cache]
+                    held = _fields(folder / "memory.stat")
+                    yield most, used - held[cache] - held[cache.replace("active", "inactive")]
 
 
 def _fields(path: Path) -> dict[str, int]:
-    return {it[0]: int(it[1]) for it in map(str.split, path.read_text().splitlines())}
+    found = re.findall(rb"^(\S+)\s+(\d+)", path.read_bytes(), re.MULTILINE)
+    return {name.decode(): int(number) for name, number in found}
