@@ -74,6 +74,10 @@ So with spare cores twins are quicker than mirroring, and without them about a q
 mostly passes over the model's 7.7 MB: 1.6 to publish the weights, 1.9 for the copy that any small model's step takes, 1.7 to hash them, and about 5 to hash two gradients and add them.
 Those first two were the same copy, so one now serves both, which a twin cannot write to. That took the second from 2.4 ms to 0.4 on a busier machine (one run each).
 
+The headline fleet, with the unseen models at seed 67 on 32 quiet cores, took 39.8 and 39.6 s with no option (live training). Every step was twinned, and the worst loss was 1.001 of DDP's.
+That is 1.73 times its compute, which was measured once at 23 s. Other machines gave 17 to 21 s, so the ratio flatters. It is **1.29 times one pod's time,** where the aim is 1.10. What stands in the way is that
+48 processes share 32 cores: a step's compute took 58 ms, its update 9, and all waiting 12. A lower priority for twins gained 1 to 10% on three cores, in two runs, and was not timed on the fleet.
+
 The manual's first job, on a link of 10 Mb/s, took 31 s with no option, where it had taken 136 s (one run each).
 
 ## Why `mirror=True` stays under the trainers
@@ -89,6 +93,8 @@ The tests have a script of each kind, and all end with the weights and counts of
 - A state that differs by rank and outlasts an epoch, such as a hidden state in an attribute. A new twin has its worker's.
 - A pass that opens a file to write.
 
+A job whose twins can never work pays about five sums at 32 bits to find that out, in each launch.
+
 A validation in the middle of a step misses too, if the passes draw. So does a step that Accelerate sends again after an abort.
 
 `python -m rigs.table 1 --only '(job|accelerate|lightning)-twin'` ran 89 cells, through signals and aborts, and all ended as under the stock library. Two were first marked as idle, as none of
@@ -100,4 +106,9 @@ their predictions held: each rank has a memory in `state` there. The rig now tak
 - A worker went on at once after the fork. It sometimes held a progress bar's lock just as its twin copied that, and the twin hung. It now waits until the twin is contained.
 - Only generators that had moved were hinted. With two loader processes and two micro-batches the turn never moves, so a twin kept the last epoch's.
 - A twin that died took its rank's generators with it, and that rank heard a step late. So each such miss was two. A rank now hints all until it has heard that the last step held.
+- A fork was taken to be harmless to the worker. OpenBLAS ends its threads before one, and hung a worker whose other thread was in a product. The worker now first keeps the interpreter's lock
+  until the script's other threads sleep. `_Fork` would skip such hooks, but PyTorch needs its own to mend its pool of threads in the twin.
+- A script's handler for `SIGCHLD` heard each twin's end, and one that watched a helper ended its job. Such a script now gets no twins. A raw `clone` would hide the child from that and from
+  `os.wait()`, but skips the hooks as `_Fork` does. A double fork would leave orphans, and lose the signal that ends a twin with its worker.
+- A mapped dataset's pages counted as memory that a twin would need.
 - Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import faulthandler
 import fcntl
 import mmap
 import multiprocessing
@@ -9,14 +10,17 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import threading
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
+from threadpoolctl import threadpool_limits
 
 from cotune.torch import containment
+from tests.pytorch.launching import Launcher
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
 LIBC = ctypes.CDLL(None)
@@ -96,6 +100,27 @@ def test_a_copy_that_cannot_be_contained_runs_nothing(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="could not be contained"):
         in_a_copy((tmp_path / "new").touch, mmap.mmap(-1, 1))
     assert not os.listdir(tmp_path)
+
+
+def fork_beside_a_product():
+    threadpool_limits(2, "blas")
+    square, is_done = np.ones((300, 300)), threading.Event()
+
+    def multiply():
+        while not is_done.is_set():
+            square @ square
+
+    (thread := threading.Thread(target=multiply, daemon=True)).start()
+    faulthandler.dump_traceback_later(30, exit=True, file=sys.__stderr__)
+    for _ in range(10):
+        in_a_copy(bool, mmap.mmap(-1, 1))
+    is_done.set()
+    thread.join()
+    return True
+
+
+def test_a_fork_hangs_no_thread_that_is_in_blas(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_a_product) == [True]
 
 
 def test_a_copy_reads_files_and_has_threads(tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 from functools import partial
 
 import numpy as np
@@ -341,3 +342,11 @@ def test_data_that_no_other_rank_can_read_is_refused(options, words):
     assert "does not let it" in Limits.of(spec).objection("mirror", True, spec.default)
     with pytest.raises(InputError, match=f"mirror=True is not supported: .*{words}"):
         terms(**options, mirror=True)
+
+
+def test_a_script_that_would_hear_of_a_twins_end_gets_none():
+    before = signal.signal(signal.SIGCHLD, lambda *_: None)
+    try:
+        assert not any(it.kind.keeps_off_spine for it in terms().offered)
+    finally:
+        signal.signal(signal.SIGCHLD, before)

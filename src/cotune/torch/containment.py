@@ -14,16 +14,17 @@ import signal
 import stat
 import struct
 import sys
+import threading
+import time
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from multiprocessing.connection import wait
 from pathlib import Path
-from threading import Thread
 from typing import Any
 
 import torch
 
-_PATIENCE_S = 5.0
+_PATIENCE_S, _QUIET_S = 5.0, 0.25
 _OMP_PAUSE_SOFT = 1
 _PR_SET_PDEATHSIG, _PR_SET_NO_NEW_PRIVS = 1, 38
 _PRCTL, _SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS = 157, 317, 1, 1
@@ -38,6 +39,7 @@ _ON_MEMORY = _MMAP, _MPROTECT, *_ = 9, 10, 11, 12, 25
 _ON_OWN_THREADS = 13, 14, 15, 24, 60, 131, 158, 202, 203, 204, 219, 231, 273, 309, 334
 _ON_CLOCKS = 35, 38, 96, 98, 100, 228, 229, 230
 _QUESTIONS = 39, 63, 99, 102, 104, 107, 108, 110, 186, 318
+_SYNCS = 74, 75
 _MADVISE, _CLONE, _FCNTL, _OPENAT, _PRLIMIT = 28, 56, 72, 257, 302
 _MADV_REMOVE, _CLONE_THREAD, _F_DUPFD_CLOEXEC = 9, 0x10000, 1030
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -47,12 +49,23 @@ _LOAD, _IF_EQUAL, _IF_ABOVE, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x25, 0x45, 0x06
 _NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT, _X86_64 = 0, 4, 16, 0xC000003E
 # A refused call seems not to exist, as glibc then tries `clone` in place of `clone3`.
 _ALLOW, _REFUSE = (_RETURN, 0, 0, 0x7FFF0000), (_RETURN, 0, 0, 0x50000 | 38)
+_PRETEND = _RETURN, 0, 0, 0x50000
 
-_libc = ctypes.CDLL(None)
+# A call to the second keeps the interpreter's lock.
+_libc, _holding_libc = ctypes.CDLL(None), ctypes.PyDLL(None)
+# In a copy: tensors that may count their users in shared memory, and so must never be freed.
+_kept: list[object] = []
 
 
 def is_possible() -> bool:
     return (sys.platform, platform.machine()) == ("linux", "x86_64")
+
+
+def would_be_heard() -> bool:
+    """Whether a handler other than PyTorch's or the job's would hear of a copy's end."""
+    handler = signal.getsignal(signal.SIGCHLD)
+    is_harmless = str(getattr(handler, "__module__", "")).startswith(("torch.", "cotune."))
+    return not (is_harmless or handler in (signal.SIG_DFL, signal.SIG_IGN))
 
 
 def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
@@ -70,7 +83,7 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
         # No handler of the script's may run in a copy that is not contained yet.
         blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         try:
-            if not (copy := os.fork()):
+            if not (copy := _fork_while_others_sleep()):
                 _contain(parent, [*descriptors, writing], addresses)
                 os.write(writing, b"!")
         finally:
@@ -85,13 +98,47 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
     return copy
 
 
+def _fork_while_others_sleep() -> int:
+    """OpenBLAS ends its threads before any fork, and hangs if one of the script's is using them.
+
+    So this keeps the interpreter's lock, for which each other thread waits as it leaves a library.
+    It cannot use `os.fork`, whose hooks may give that lock up.
+    """
+    interval, copy = sys.getswitchinterval(), -1
+    ctypes.pythonapi.PyOS_BeforeFork()
+    try:
+        sys.setswitchinterval(2 * _QUIET_S)
+        time.sleep(interval)  # No thread then waits by the old interval.
+        deadline = time.monotonic() + _QUIET_S
+        while any(map(_is_busy, threading.enumerate())):
+            if time.monotonic() > deadline:
+                raise OSError("another of the script's threads is busy in native code")
+            _holding_libc.usleep(200)
+        if (copy := _holding_libc.fork()) < 0:
+            raise OSError("the kernel has refused to fork")
+    finally:
+        getattr(ctypes.pythonapi, "PyOS_AfterFork_Parent" if copy else "PyOS_AfterFork_Child")()
+        sys.setswitchinterval(interval + 5e-7)  # It rounds down to a microsecond.
+    return int(copy)
+
+
+def _is_busy(thread: threading.Thread) -> bool:
+    if thread is threading.current_thread() or thread.name.startswith("cotune"):
+        return False
+    text = ctypes.create_string_buffer(128)
+    file = _holding_libc.open(f"/proc/self/task/{thread.native_id}/stat".encode(), os.O_RDONLY)
+    is_alive = _holding_libc.read(file, text, ctypes.c_size_t(len(text))) > 0
+    _holding_libc.close(file)
+    return is_alive and not text.raw.rpartition(b") ")[2].startswith(b"S")
+
+
 def kill(copy: int) -> None:
     # A script may have reaped it, and another process may then have its number.
     with suppress(ChildProcessError, ProcessLookupError):
         if not os.waitpid(copy, os.WNOHANG)[0]:
             os.kill(copy, signal.SIGKILL)
             # Giving its memory back takes about as long as a step.
-            Thread(target=_reap, args=[copy], name="cotune-reaper", daemon=True).start()
+            threading.Thread(target=_reap, args=[copy], name="cotune-reaper", daemon=True).start()
 
 
 def _reap(copy: int) -> None:
@@ -101,6 +148,8 @@ def _reap(copy: int) -> None:
 
 def _contain(parent: int, descriptors: Collection[int], addresses: Collection[int]) -> None:
     try:
+        if torch.multiprocessing.get_sharing_strategy() == "file_system":  # type: ignore[no-untyped-call]
+            _kept.extend(it for it in gc.get_objects() if issubclass(type(it), torch.Tensor))
         gc.freeze()  # No finalizer of the original's garbage is to run.
         for number in signal.valid_signals():
             if callable(signal.getsignal(number)):
@@ -110,7 +159,9 @@ def _contain(parent: int, descriptors: Collection[int], addresses: Collection[in
             raise ProcessLookupError
         with suppress(OSError):  # If memory runs out, the copy is the one to go.
             Path("/proc/self/oom_score_adj").write_text("1000")
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        # Unlike 0, a limit of one byte also keeps a core from being piped to a program.
+        most = 1 if resource.getrlimit(resource.RLIMIT_CORE)[1] else 0
+        resource.setrlimit(resource.RLIMIT_CORE, (most, most))
         _detach_files(descriptors)
         _detach_shared_memory(addresses)
         _filter_system_calls()
@@ -178,6 +229,8 @@ def _filter() -> Iterator[tuple[int, int, int, int]]:
     harmless = _ON_DESCRIPTORS, _ON_METADATA, _ON_MEMORY, _ON_OWN_THREADS, _ON_CLOCKS, _QUESTIONS
     for number in sum(harmless, ()):
         yield from ((_IF_EQUAL, 0, 1, number), _ALLOW)
+    for number in _SYNCS:
+        yield from ((_IF_EQUAL, 0, 1, number), _PRETEND)
     # The tests of one argument end in `_ALLOW`, or else jump past it.
     for number, argument, *tests in (
         (_OPENAT, 2, (_IF_ANY_BIT, 1, 0, _WRITING)),

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -109,12 +109,14 @@ class Loading:
             return
         self._inherited, self.processes.states = (batches, self._loader), {}
         if loader.worker_init_fn:
-            info = worker.WorkerInfo(
-                id=0, num_workers=loader.num_workers, seed=0, dataset=loader.dataset
-            )
-            with swapped(worker, _worker_info=info):
+            with self._as_process(0):
                 loader.worker_init_fn(0)
         self._generators.add(parts_of((loader.dataset, loader.collate_fn), "process"))
+
+    def _as_process(self, number: int) -> AbstractContextManager[None]:
+        count, dataset = self._user_loader.num_workers, self._user_loader.dataset
+        info = worker.WorkerInfo(id=number, num_workers=count, seed=0, dataset=dataset)
+        return swapped(worker, _worker_info=info)
 
     def _load_here(self, indices: Any) -> Any:
         loader, generators, states = self._user_loader, self._generators, self.processes.states
@@ -122,7 +124,9 @@ class Loading:
         own, threads = generators.capture(), torch.get_num_threads()
         generators.restore(states.get(process, {}))
         torch.set_num_threads(1)
-        batch = loader.collate_fn(fetch(loader.dataset, indices, loader.batch_sampler is not None))
+        with self._as_process(process):  # In here, collating would make shared memory.
+            samples = fetch(loader.dataset, indices, loader.batch_sampler is not None)
+        batch = loader.collate_fn(samples)
         torch.set_num_threads(threads)
         states[process], self.processes.turn = generators.capture(), process + 1
         generators.restore(own)

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
+from cotune.torch import containment
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.buffers import Value
@@ -156,6 +157,8 @@ class Twins:
             if twin and (step < self._lasting_from or not self._is_ready(twin)):
                 self._drop(rank)
             if rank not in self._forked and self._has_memory():
+                if containment.would_be_heard():
+                    raise OSError("the script has a handler for SIGCHLD")
                 if (process := Process(weights, len(gradients.local))).is_copy:
                     return Twin(self._learner, rank, process, weights)
                 self._forked[rank], self._forked_at = _Forked(process, buffers), step
