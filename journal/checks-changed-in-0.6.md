@@ -95,7 +95,7 @@ Their authors listed these, and only the first had a second reader. Tests that w
 | the explorer | every evaluating or hung model had been given a snapshot. [Scripts with none](#busy-scripts-with-no-snapshot) are explored again. Also, one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
 | Accelerate's tests | every script calls `resume()`. Seven expected failures went with the catching up |
 | schedules | resizes pass `fitted_schedule`. "Another function is refused" became "one that gives another rate for the last step" |
-| a stiff model under a pin | **weaker:** the expected failure is no longer strict, as it stands at 1.0102 for a limit of 1.01 |
+| a stiff model under a pin | **weaker:** the expected failure is no longer strict, as it stands at 1.0102 for a limit of 1.01. It has since passed at that limit, and is an ordinary test |
 | documented memory; shared factors | **weaker:** both turn a pin's opening bits off. With them, memory is 13.1 copies for that test's 12.6 |
 | the matched rate | two expected failures pass. Adamax is given 20%, and the others 10% |
 | an unknown optimizer under a tolerance | it must now sum, where it had to take more bits. The test of Muon's factors lifts that bar, and asserts what it did |

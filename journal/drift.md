@@ -105,7 +105,7 @@ distilgpt2 was tuned whole and live for 160 steps, on two pods of one worker und
 
 - **The small batches' harm is the optimizer's.** At 8 bits on time `SMALL_SURROGATE` still ended at 5.7. Batches of 32, 128, 256 and 1,024 gave 7.2, 2.8, 0.5 and -1.6. Thresholds of 6, 4, 3 and 2.5 gave 11, 7.2, 1.8 and -0.8, but 3 costs `long-tail` 0.8 more.
 - **A limit on the loss's steepness failed.** It ended streaming at step 150, and the harm was still 5.5.
-- **A constant in the loss** widens the drift's budget, and is not fixed.
+- **A constant in the loss** widened the drift's budget, which was [mended later](steep-losses.md).
 
 All then ran again at seeds 1100 to 1102, before the last fix. Of 43 small recipes, 42 ended at 1.6 or less in the mean, on two and four pods. Ten of them hardly streamed.
 The other is `wide-head-adam`, which at 12 seeds has 0.1 ± 0.3 and 1.4 ± 1.0. The worst single run was its 6.2, and models of tables vary by nearly that from the order of their sums alone.

@@ -150,7 +150,7 @@ They need no further forward pass, and ask nothing of your script.
 - **Bought bits** are added to the setting's, and cross on time. A job begins with 2, can buy 8, and gives them up while both readings are under their budgets. With none, it takes those two at every fifth step only.
 - The tuner counts those bits, and goes back to sums if that is faster. If 8 do not suffice for 16 steps, the job [sums for good](../docs/tuning.md#when-a-premise-fails).
 
-The budgets grow with the tolerance. They are [fitted to measured harm](drift.md), and are no bound. The drift is a share of the loss that you train on, so a constant in that, such as the entropy of soft labels, widens its budget. A pin heeds none of them, and so has no limit on its harm.
+The budgets grow with the tolerance. They are [fitted to measured harm](drift.md), and are no bound. The drift's budget is smaller for [a loss that may be mostly a constant, or that falls steeply](steep-losses.md). A pin heeds none of them, and so has no limit on its harm.
 
 ## What a script sees
 
@@ -213,7 +213,7 @@ shows its script that average if it [ends only at a held-out target](../docs/tar
 
 A pod's gradient is noisier than the job's, and meets a rare class less often. An optimizer that squared or clipped it alone would move the weights elsewhere. [Three things](one-moment.md) prevent that.
 
-- **Outliers are shared.** A value of over four times its usual size, or three if the pod's `count` is under 1,024, crosses with the late pieces, in about 9 bits. Two steps later, every pod corrects both of its moments by the pods' mean.
+- **Outliers are shared.** A value of over four times its usual size, or 2.5 if the pod's `count` is under 1,024, crosses with the late pieces, in about 9 bits. Two steps later, every pod corrects both of its moments by the pods' mean.
   Outliers take at most half of a step's bits, the furthest out first.
 - **Other values are matched.** The second moment gains what the momentum foretold, and only that share of the rest which the pods' mean keeps. Samples give that share for each tensor.
 - **All pods clip by one norm.** A pod foretells it from its own while that has been right to a tenth. Otherwise it waits for 136 bytes from each other pod, which takes one more crossing.
