@@ -90,6 +90,7 @@ The explorer judges these steps as it does summed ones, with no allowance. Its t
 | 1,350 more from seeds 10000, 11000 and 12000, on the final code | **Three failed.** Two had one pod. In 10465 a twinned step that both pods had applied was only stashed, after a hang, a pause, two floods, a cut and a kill. |
 | `benchmarks/switches.py --twins --switches 100 --failovers 2`, at 256 workers | 445 steps, 114 of them twinned and 8 missed, with no mixed round or wrong sum. |
 | the audit, seed 6602 for 180 s, with five jobs that twin in place of its usual ones | No breach in 1,609 twinned rounds through 117 faults. Their twins erred on purpose. It gave no verdict, as most spoilers need the usual jobs. |
+| the usual audit, seed 6603 for 200 s | No breach in its 662 twinned rounds, and every spoiler was caught. It **failed** on the averages of two streaming jobs, at their second steps. |
 | builds that skip the check, forget a sum at the commit, or do not hear a late miss | The explorer catches each. At 256 live workers, `cotune check` caught the first at its first twinned step. |
 | live jobs with no option, one run each | On an idle link, none of 300 steps was twinned. At 10 Mb/s, 298 were. Under nodes of 0.5.1 a job summed, even one that was pinned to twin. |
 
