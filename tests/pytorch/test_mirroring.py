@@ -11,6 +11,7 @@ import torch
 from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, Dataset, DistributedSampler
+from torch.utils.data._utils import signal_handling
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
@@ -344,9 +345,12 @@ def test_data_that_no_other_rank_can_read_is_refused(options, words):
         terms(**options, mirror=True)
 
 
-def test_a_script_that_would_hear_of_a_twins_end_gets_none():
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_script_that_would_hear_of_a_twins_end_gets_none(is_wrapped, monkeypatch):
     before = signal.signal(signal.SIGCHLD, lambda *_: None)
     try:
+        monkeypatch.setattr(signal_handling, "_SIGCHLD_handler_set", not is_wrapped)
+        signal_handling._set_SIGCHLD_handler()
         assert not any(it.kind.keeps_off_spine for it in terms().offered)
     finally:
         signal.signal(signal.SIGCHLD, before)

@@ -115,6 +115,8 @@ class Session(Generic[Batch]):
         self.ticket = ticket = self._placement.ticket if self._placement else None
         if ticket:
             cores.use(torch.get_num_threads())
+            # If a process's first is on several threads, as Adam's is, it may get other bits.
+            torch.ones(1, dtype=torch.float32, device="cpu").sqrt()
         if crosses := bool(ticket) and self.workers > 1:
             refuse_writes_in_forward(model)
 
