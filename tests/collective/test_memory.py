@@ -1,5 +1,6 @@
 import asyncio
 import tracemalloc
+import weakref
 
 import numpy as np
 import pytest
@@ -51,3 +52,12 @@ def test_a_closed_exchange_gives_its_memory_back_without_the_collector(bits):
     finally:
         tracemalloc.stop()
     assert sum(trace.size for trace in held.traces) < members[0].gradient.nbytes / 2
+
+
+def test_a_pool_keeps_the_memory_that_rounds_use_and_lets_go_of_the_rest():
+    pool = Pool()
+    used, idle = (weakref.ref(pool.take(size).obj.base) for size in (1 << 20, 1 << 21))
+    for _ in range(5):
+        assert pool.take(1 << 20).obj.base is used()
+        pool.end_round()
+    assert idle() is None

@@ -125,6 +125,7 @@ class TreeExchange:
             if self.pacer and not self._arrivals.attempt.keeper:
                 self._expected = self.pacer.usage.progress.again()
         self.abort()
+        self._arrivals.memory.end_round()
 
     def scale_residuals(self, share: float) -> None:
         if share < 1 and self._spine:

@@ -1,6 +1,7 @@
 """Memory for payloads and gradients."""
 
 import contextlib
+import ctypes
 import mmap
 import weakref
 from collections import defaultdict
@@ -16,13 +17,17 @@ _LEAST_POOLED_BYTES = 1 << 17
 _SIZE_BITS = 2
 # Less is nothing beside PyTorch itself.
 _LEAST_RELEASED_BYTES = 1 << 25
+# Sizes change with the bits and the kind of step, so memory is kept for only so many rounds.
+_MOST_IDLE_ROUNDS = 3
 
 
 class Pool:
     """Small pages cost more to fault in than to fill, so they are reused."""
 
     def __init__(self) -> None:
-        self._free: dict[int, list[NDArray[np.uint8]]] = defaultdict(list)
+        # By size, oldest first, with the round in which each came back.
+        self._free: dict[int, list[tuple[int, NDArray[np.uint8]]]] = defaultdict(list)
+        self._round = 0
 
     def take(self, size: int) -> memoryview:
         """It returns to the pool by itself, once nothing refers to it."""
@@ -31,13 +36,32 @@ class Pool:
         unit = 1 << size.bit_length() - 1 - _SIZE_BITS
         room = size + -size % unit
         free = self._free[room]
-        memory = free.pop() if free else np.empty(room, np.uint8)
+        memory = free.pop()[1] if free else np.empty(room, np.uint8)
         loan = memory[:size]
-        weakref.finalize(loan, free.append, memory)
+        weakref.finalize(loan, lambda: free.append((self._round, memory)))
         return loan.data
 
+    def end_round(self) -> None:
+        """While no other thread takes any."""
+        self._round, size = self._round + 1, 0
+        for room, free in self._free.items():
+            while free and free[0][0] < self._round - _MOST_IDLE_ROUNDS:
+                del free[0]
+                size += room
+        _return_to_system(size)
+
     def clear(self) -> None:
+        size = sum(room * len(free) for room, free in self._free.items())
+        for free in self._free.values():  # A loan that is still out refers to its list.
+            free.clear()
         self._free.clear()
+        _return_to_system(size)
+
+
+def _return_to_system(freed_bytes: int) -> None:
+    """glibc would keep them in its heap."""
+    if freed_bytes >= _LEAST_RELEASED_BYTES:
+        getattr(ctypes.CDLL(None), "malloc_trim", int)(0)
 
 
 class Scratch:
