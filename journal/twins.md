@@ -74,6 +74,9 @@ So with spare cores twins are quicker than mirroring, and without them about a q
 mostly passes over the model's 7.7 MB: 1.6 to publish the weights, 1.9 for the copy that any small model's step takes, 1.7 to hash them, and about 5 to hash two gradients and add them.
 Those first two were the same copy, so one now serves both, which a twin cannot write to. That took the second from 2.4 ms to 0.4 on a busier machine (one run each).
 
+With several threads it is worse. Two unpinned workers of two threads on four cores took 175 to 199 ms a step, and 100 with `mirror=True`. Each counts all four cores as its own, so their threads
+spin against each other. With `OMP_WAIT_POLICY=passive` it was 116 to 120. That is not fixed.
+
 The headline fleet, with the unseen models at seed 67 on 32 quiet cores, took 39.8 and 39.6 s with no option (live training). Every step was twinned, and the worst loss was 1.001 of DDP's.
 That is 1.73 times its compute, which was measured once at 23 s. Other machines gave 17 to 21 s, so the ratio flatters. It is **1.29 times one pod's time,** where the aim is 1.10. What stands in the way is that
 48 processes share 32 cores: a step's compute took 58 ms, its update 9, and all waiting 12. A lower priority for twins gained 1 to 10% on three cores, in two runs, and was not timed on the fleet.
