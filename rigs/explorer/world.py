@@ -60,6 +60,8 @@ CAPACITY = 1e8
 UNKNOWN_POD = 99
 POD_AWAITED_S, HOLDER_AWAITED_S, OWN_HOLDER_AWAITED_S = 60.0, 8.0, 120.0
 UNEXPLAINED_S, HANG_FOUND_S = 40.0, 20.0
+# A worker may take this long to notice that it is cut off.
+_NOTICED_S = 6.0
 HARMLESS = {"slow_down", "slow_store", "evaluate"}
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -88,6 +90,8 @@ class Worker:
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
         self.unsaved, self.away_s, self.silences = 0, 0.0, Absences()
+        # When it last began and ceased to be out of the controller's reach.
+        self.cut_off = 0.0, 0.0
         self.is_unsaved_on_disk = False
         # When a fault that P15 lists stood in the way of its save; and its own hang, of any.
         self.hindrances, self.hangs = Looks(), Looks()
@@ -454,7 +458,7 @@ class World:
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
             # P3: steps taken alone do not count while no leader hears of them.
-            if held and worker.silences.have_lasted(0):
+            if held and worker.silences.have_lasted(0) and not self._awaits_lone(worker, event):
                 lone = self.taken_alone()
                 held = next(it for n in count() if (it := (held[0], held[1] - n)) not in lone)
             # W11: one step may be done again.
@@ -465,10 +469,27 @@ class World:
             if not worker.silences.have_lasted(wait_s):
                 self.passed_over.append((begun.generation, worker))
 
+    def _awaits_lone(self, worker: Worker, event: EntrySaved) -> bool:
+        """P3: the other pods await a lone one for as long as they were cut off."""
+        now, (generation, _) = self.loop.time(), worker.model.applied
+        asked = self.of(GenerationAsked)[-1]
+        if asked.cause == "pre-empted" or (event.entry.carried or (0,))[0] != generation:
+            return False
+        stepped_at = {it.rank: it.at for it in self.of(RoundApplied)}
+        waits = []
+        for it in self.workers:
+            if it.process.alive and self.pods[it.rank] != self.pods[worker.rank]:
+                if (it.model.applied or (0,))[0] == generation:
+                    began, ended = it.cut_off
+                    cut_off_s = min(ended - max(began, stepped_at[it.rank]), OWN_HOLDER_AWAITED_S)
+                    waits.append(cut_off_s > _NOTICED_S and now < ended + cut_off_s - _NOTICED_S)
+        return bool(waits) and all(waits)
+
     def taken_alone(self) -> set[Position]:
         """P3: with `mirror=True`, the steps of the lead's pod that the generation's others lack."""
         pods, takers = defaultdict(set), defaultdict(set)
-        for each in self.of(GenerationEntered) if self.mirrors else ():
+        needs_all = self.has_rank_state or not self.elastic or self.quorum == 1
+        for each in self.of(GenerationEntered) if self.mirrors and not needs_all else ():
             pods[each.generation].add(self.pods[each.rank])
         for each in self.of(RoundApplied):
             takers[each.stamp.generation, each.stamp.step].add(self.pods[each.rank])
@@ -519,6 +540,9 @@ class World:
             is_heard = worker.process.running and self._reaches(CONTROLLER, [node, *leads])
             worker.silences.note(now, not is_heard, lacks_ledger)
             self.unled[worker.rank].note(now, not (is_heard and cluster.leader) or cluster.loss > 0)
+            if not self._reaches(CONTROLLER, [node]):
+                began, ended = worker.cut_off
+                worker.cut_off = began if now - ended < 2 * LOOK_EVERY_S else now, now
         _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
         holders = [it for it in live if it.may_hold_part_of(last)]
         pods_away = self._out_of_touch(holders, self.pods)

@@ -166,7 +166,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     waited_s: float = 0.0
     # The token of an earlier launch's request, for which this one does not give way.
     supersedes: int | None = None
-    # Of a new lead's request: for how long no leader could hear it.
+    # Of a new lead's request: from its workers' last step until a leader could hear it.
     cut_off_s: float = 0.0
 
 

@@ -71,6 +71,27 @@ def test_the_other_side_waits_for_as_long_as_the_outage_lasted_and_then_wins(
     assert max(steps_of(world, 0, until=HEALED_AT + late_s)) > 50
 
 
+@pytest.mark.parametrize("fault", ["restart", "flap"])
+def test_that_wait_outlasts_the_other_sides_lead(outage, fault):
+    world = outage([0, 0, 1, 1], steps=130, late_s=25 * (fault == "restart"))
+    if fault == "restart":
+        world.at(HEALED_AT - 8, world.kill, 2, 2)
+    else:  # The pods meet for a moment, and a shorter outage follows.
+        for pod, lasts_s in (0, 45), (1, 30):
+            world.at(HEALED_AT + 0.65, world.network.cut, blocks := world.link_of(pod))
+            world.at(HEALED_AT + lasts_s, world.network.heal, blocks)
+    finish(world)
+    assert steps_of(world, 0) == [*range(1, 131)]
+
+
+@pytest.mark.parametrize(("pods", "trains"), [([0, 0, 1, 1], False), ([0, 0, 0, 1], True)])
+def test_a_pod_trains_alone_only_if_it_has_the_larger_quorum_of_its_owner(outage, pods, trains):
+    world = outage(pods)
+    world.quorum = 0.75
+    finish(world)
+    assert bool(steps_of(world, 0, CUT_AT + 5, HEALED_AT)) == trains
+
+
 def test_a_relaunch_on_the_other_side_wins(outage):
     world = outage([0, 1], steps=130, late_s=30)
 

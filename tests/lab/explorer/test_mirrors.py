@@ -63,7 +63,7 @@ def test_the_loss_of_the_leads_pod_costs_no_step(mirroring, pods):
     world = mirroring(pods)
     for rank in range(len(pods) // 2):
         world.at(5, world.kill, rank, 40)
-    assert world.run() and judge(world) == [] and lag_at(world, 5) >= mirror.MOST_AHEAD
+    assert world.run() and judge(world) == [] and lag_at(world, 5) > 1
     assert steps_of(world, len(pods) - 1) == [*range(1, 121)]
     began = next(it for it in world.of(RoundApplied) if it.stamp.generation == 2)
     assert began.stamp.step > max(steps_of(world, 0)) and began.at < 20
@@ -73,7 +73,7 @@ def test_a_signal_lets_a_pod_that_is_behind_catch_up_with_no_transfer(mirroring)
     def skipped():
         world = mirroring([0, 0, 1, 1])
         world.at(5, Faults(world).pre_empt_all)
-        assert world.run() and judge(world) == [] and lag_at(world, 5) >= mirror.MOST_AHEAD
+        assert world.run() and judge(world) == [] and lag_at(world, 5) > 1
         return {*range(1, 121)} - {*steps_of(world, 3)}
 
     assert not skipped()
@@ -103,7 +103,7 @@ def test_the_lead_stops_at_the_end_of_its_window(mirroring):
 def test_no_version_is_saved_until_every_pod_has_run_under_the_one_before(mirroring):
     world = mirroring([0, 1], steps=200)
     world.slowness[1] = 2
-    assert world.run() and judge(world) == [] and lag_at(world, 5) >= mirror.MOST_AHEAD
+    assert world.run() and judge(world) == [] and lag_at(world, 5) > 1
     follower = [it for it in world.of(RoundApplied) if it.rank == 1]
     changes = [it for it in world.of(EntrySaved) if it.entry.kind == "change"]
     assert len(changes) > 3

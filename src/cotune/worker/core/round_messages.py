@@ -291,6 +291,8 @@ class Hello(Message, frozen=True):
     pod: int | None = None
     # It holds a streaming pod's state or a rank's own, which no new process could be given.
     holds_part: bool = False
+    # Since it last applied a step, if it has.
+    idle_s: float | None = None
 
 
 class Ports(Struct, frozen=True, array_like=True):

@@ -64,6 +64,7 @@ class ControllerLink:
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
         self._began_at, self._cut_off_at = self._clock(), -math.inf
+        self._stepped_at = -math.inf
         self._queue, self._traffic = ReportQueue(), CONTROL_TRAFFIC.get(None)
         self._timer: asyncio.TimerHandle | None = None
         # To a new launch that passes this lead's reports on; and the task that does so for another.
@@ -81,6 +82,11 @@ class ControllerLink:
     @property
     def is_cut_off(self) -> bool:
         return self._uplink.is_cut_off and not self._proxy
+
+    def note_idle(self, idle_s: float | None) -> None:
+        """An outage may be older than this lead, whose workers know when they last stepped."""
+        if idle_s is not None:
+            self._stepped_at = max(self._stepped_at, self._clock() - idle_s)
 
     def send(self, report: Report) -> None:
         """No save, restart or end waits behind a backlog."""
@@ -103,7 +109,8 @@ class ControllerLink:
     def _write(self, report: Report) -> None:
         report = replace(report, epoch=_EPOCH)
         if report.request and not report.generation:
-            report = replace(report, cut_off_s=max(0.0, self._cut_off_at - self._began_at))
+            since = self._stepped_at if self._stepped_at > -math.inf else self._began_at
+            report = replace(report, cut_off_s=max(0.0, self._cut_off_at - since))
         if self._uplink.older:
             report = replace(report, spec=report.spec and report.spec.for_0_5_1())
             if request := report.request:

@@ -57,6 +57,7 @@ from cotune.worker.membership.outage import Outage
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
 from cotune.worker.membership.watchdog import Watchdog
+from cotune.worker.placement import QUORUM
 from cotune.worker.trainer import Applied, ShowsSteps
 
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
@@ -182,6 +183,7 @@ class JobLead:
     async def attend(self, channel: Channel, hello: Hello | Proxy) -> None:
         if isinstance(hello, Proxy):
             return await self._controller.use_proxy(channel)
+        self._controller.note_idle(hello.idle_s)
         await self._shutdown.attend(channel, hello)
 
     async def close(self) -> None:
@@ -540,6 +542,8 @@ class JobLead:
         roster.probation.pardon(self._clock(), rendezvous.answers)
         roster.ration(self._controller.share())
         may_go_alone = spec.may_go_alone and self._context.may_lose_pods
+        if self._placement.quorum > QUORUM:  # Its owner has asked for more workers than is usual.
+            may_go_alone &= roster.is_quorum(rendezvous.plan.pod(self._placement.rank).ranks)
         starts = rendezvous.starts(roster.call, begin, may_go_alone)
         self._outage.enter(starts[self._placement.rank])
         self._gathering.post(roster.start(starts, purpose, is_alone))

@@ -265,6 +265,8 @@ class Member:
         hello = replace(self._hello, last_generation=last, launch=launch, call=call)
         if live := self._holdings.live:
             hello = replace(hello, holds_part=bool(live.pods) or self._context.has_rank_state)
+        if (applied_at := self._holdings.applied_at) is not None:
+            hello = replace(hello, idle_s=self._clock() - applied_at)
         self._send(hello)
         channel.await_news(True)
         channel.last_word, led_by = msgspec.msgpack.encode(Goodbye()), None

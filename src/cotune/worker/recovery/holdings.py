@@ -53,6 +53,7 @@ class Holdings:
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self.first_step: Position | None = None
+        self.applied_at: float | None = None
         self._was_written = False
         # A worker that goes before then may have left a stash, as one was about to be ended.
         self.may_stash_until = -inf
@@ -80,6 +81,7 @@ class Holdings:
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
         self.first_step = self.first_step or position
+        self.applied_at = asyncio.get_running_loop().time()
 
     def hear_of_signal(self, now: float, grace: float) -> None:
         self.may_stash_until, self.may_need_snapshot = now + grace + LONGEST_WAIT_S, True
