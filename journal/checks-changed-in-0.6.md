@@ -202,3 +202,23 @@ Too little evidence and a breach both gave 1, as did a missing `nft`. A thread o
 Letting a job with under 40 steps train on for 50 of its last 90 s was tried, and removed. Its one run shared two cores with a live test, and made 36 rounds. Jobs then failed to end in time, and one that had no grant sent 17.8 kB in 10 s where the judge allows 16.4.
 So **a starved machine can still give 1,** and no run has yet given 0.
 The judge can still give 1 for [one step that is done again](bugs/one-pod-can-apply-a-last-step-alone.md), where the side that has it is too small to train. No excuse was added for that.
+
+## Training alone
+
+A model that wrote none of this read it, and the checks that changed for twins. Its repairs have had no further reader.
+
+| change | verdict |
+| --- | --- |
+| the explorer lets lone steps be given up | It was **too wide:** any silence excused that, so no schedule held the other pods to the wait that promise 3 states. They now owe it. Nor are steps "taken alone" any more in a job that needs all its ranks |
+| `quorum` | **It was narrowed:** with `quorum=0.75`, two of four workers trained on. A pod must now meet any quorum above the default. `COTUNE_MIN_WORKERS` was never a floor |
+| "only one side of a partition trains" had become "counts" | It was weaker for every job. The exception is now stated, for `mirror=True` only |
+| `_two_sides`, `_stale_steps`, `_ways_out`, `_saved_alone`; promise 3 | Within the contract, by reading. The first two take any loss of the controller's messages for its absence |
+| the audit's `lost_alone` | Within the contract, but it does not judge that wait, nor ask whether the pod was the lead's |
+| `test_they_are_neither_saved_nor_stashed` | As strict. The wrong weights are of step 10, and only a stash of step 30 is allowed |
+| three tests' `lag > 3`, which had become `lag >= MOST_AHEAD` | They would have passed with no window at all, and now ask for two steps |
+| `no_harm_by_default` accepts twins; `cotune check` compares predictions | Right, and stricter. But the audit's tuned jobs now forbid twins, so it hardly sees the tuner enter or leave them |
+
+The wait was timed from when the other side's lead began. If that worker was restarted, or the pods met for a moment, it began again, and 58 and 106 simulated steps were lost after too short a wait. It is now timed from that side's last step.
+
+Live jobs were cut off wholly, in flaps, one way, and from the lead's pod only. Meanwhile they were signalled, killed, stopped or relaunched. Every step had an unbroken run's sum of absolute weights, to 1e-7, and every job's checkpoint was exported.
+**One loss is still open.** A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant by then, so the other pod went on from step 36 without a wait. The explorer did not show that.
