@@ -57,7 +57,6 @@ from cotune.worker.membership.outage import Outage
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
 from cotune.worker.membership.watchdog import Watchdog
-from cotune.worker.placement import QUORUM
 from cotune.worker.trainer import Applied, ShowsSteps
 
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
@@ -124,7 +123,7 @@ class JobLead:
         self._dissent = Dissent(*parts[:4], self._end_generation)
         watched = self._lead, self._roster, self._controller, self._watchdog, self._shutdown
         self._timekeeper = Timekeeper(context, *watched, self._perform)
-        self._context, self._outage = context, Outage(place.pod, *parts[:2], self._controller)
+        self._context, self._outage = context, Outage(place, *parts[:2], self._controller)
         self._enter(generation=0, restored_step=0)
         self._timers = [*map(self._tasks.start, (self._timekeeper.run(), self._watch()))]
 
@@ -542,8 +541,6 @@ class JobLead:
         roster.probation.pardon(self._clock(), rendezvous.answers)
         roster.ration(self._controller.share())
         may_go_alone = spec.may_go_alone and self._context.may_lose_pods
-        if self._placement.quorum > QUORUM:  # Its owner has asked for more workers than is usual.
-            may_go_alone &= roster.is_quorum(rendezvous.plan.pod(self._placement.rank).ranks)
         starts = rendezvous.starts(roster.call, begin, may_go_alone)
         self._outage.enter(starts[self._placement.rank])
         self._gathering.post(roster.start(starts, purpose, is_alone))

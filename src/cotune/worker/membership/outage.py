@@ -11,14 +11,19 @@ from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_messages import Present, Start
 from cotune.worker.core.round_roster import MINORITY_WAITS_S, Roster
 from cotune.worker.membership.controller_link import ControllerLink
+from cotune.worker.placement import QUORUM, Placement
 
 # Once a leader is back, the other pods get this long to be in the next generation too.
 _RETURN_S = 10.0
 
 
 class Outage:
-    def __init__(self, pod: int, lead: Lead, roster: Roster, controller: ControllerLink) -> None:
-        self._pod, self._lead, self._roster, self._controller = pod, lead, roster, controller
+    def __init__(
+        self, place: Placement, lead: Lead, roster: Roster, controller: ControllerLink
+    ) -> None:
+        self._pod, self._lead, self._roster, self._controller = place.pod, lead, roster, controller
+        # `mirror=True` waives the usual quorum, but not a larger one that its owner has asked for.
+        self._needs_quorum = place.quorum > QUORUM
         # Of the last generation, if it may go on alone: the ranks of this pod, and the other pods.
         self._ranks, self._others = set[int](), set[int]()
         self._stuck_since, self._until = inf, -inf
@@ -43,7 +48,8 @@ class Outage:
             self._until = now + _RETURN_S * lacks_pod
         is_able = roster.launch.state == "going" and not roster.leaving and lead.last_step
         is_due = now <= self._until and (is_stuck or lacks_pod)
-        return bool(is_able and is_due and self._ranks <= roster.connected)
+        is_enough = not self._needs_quorum or roster.is_quorum(self._ranks)
+        return bool(is_able and is_due and is_enough and self._ranks <= roster.connected)
 
     def group(self) -> dict[int, Present] | None:
         """The pod's answers, if all its ranks hold the last step that was decided."""
