@@ -209,7 +209,7 @@ A model that wrote none of this read it, and the checks that changed for twins. 
 
 | change | verdict |
 | --- | --- |
-| the explorer lets lone steps be given up | It was **too wide:** any silence excused that, so no schedule held the other pods to the wait that promise 3 states. They now owe it. Nor are steps "taken alone" any more in a job that needs all its ranks |
+| the explorer lets lone steps be given up | It was **too wide:** any silence excused that, so no schedule held the other pods to the wait that promise 3 states. They now owe it. The new judge first failed seed 30188 for a generation that nobody used, and now asks that it was entered. Nor are steps "taken alone" any more in a job that needs all its ranks |
 | `quorum` | **It was narrowed:** with `quorum=0.75`, two of four workers trained on. A pod must now meet any quorum above the default. `COTUNE_MIN_WORKERS` was never a floor |
 | "only one side of a partition trains" had become "counts" | It was weaker for every job. The exception is now stated, for `mirror=True` only |
 | `_two_sides`, `_stale_steps`, `_ways_out`, `_saved_alone`; promise 3 | Within the contract, by reading. The first two take any loss of the controller's messages for its absence |

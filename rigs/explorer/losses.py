@@ -20,9 +20,8 @@ _HEARING_S = 5.0
 
 def judge_losses(world: World) -> list[str]:
     judges = _steps_done_again, _passed_over, _two_sides, _stale_steps, _unsaved, _ways_out
-    return [
-        breach for judge in (*judges, _evictions, _undos, _saved_alone) for breach in judge(world)
-    ]
+    judges += _evictions, _undos, _saved_alone, _unawaited
+    return [breach for judge in judges for breach in judge(world)]
 
 
 def late_landings(world: World) -> list[RoundApplied]:
@@ -67,6 +66,12 @@ def _passed_over(world: World) -> list[str]:
         f"lost work: generation {generation} began behind rank {worker.rank}, which was in reach"
         for generation, worker in world.passed_over
     ]
+
+
+def _unawaited(world: World) -> list[str]:
+    """P3. A late copy of the lone pod's own request may be granted too, but is never used."""
+    used = world.unawaited.intersection(it.generation for it in world.of(GenerationEntered))
+    return [f"lost work: generation {it} did not await the pod that was alone" for it in used]
 
 
 def _two_sides(world: World) -> list[str]:

@@ -238,6 +238,8 @@ class World:
             RunStarted(0.0, FORMAT, "simulated", "explorer", fleet, (JOB,))
         ]
         self.cluster = Cluster(self.network, fleet, self._on_saved)
+        # Generations that were given to another side before a lone pod's time was up.
+        self.unawaited: set[int] = set()
         # Generations that began behind a step that a process within everyone's reach held.
         self.passed_over: list[tuple[int, Worker]] = []
         # Checkpoints that the ledger named as its newest while the store lacked a shard.
@@ -458,8 +460,11 @@ class World:
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
             # P3: steps taken alone do not count while no leader hears of them.
-            if held and worker.silences.have_lasted(0) and not self._awaits_lone(worker, event):
+            if held and worker.silences.have_lasted(0):
                 lone = self.taken_alone()
+                is_ahead = held in lone and held[1] >= begun.effective_step + REDONE_STEPS
+                if is_ahead and self._awaits_lone(worker, event):
+                    self.unawaited.add(begun.generation)
                 held = next(it for n in count() if (it := (held[0], held[1] - n)) not in lone)
             # W11: one step may be done again.
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
@@ -478,11 +483,11 @@ class World:
         stepped_at = {it.rank: it.at for it in self.of(RoundApplied)}
         waits = []
         for it in self.workers:
-            if it.process.alive and self.pods[it.rank] != self.pods[worker.rank]:
-                if (it.model.applied or (0,))[0] == generation:
-                    began, ended = it.cut_off
-                    cut_off_s = min(ended - max(began, stepped_at[it.rank]), OWN_HOLDER_AWAITED_S)
-                    waits.append(cut_off_s > _NOTICED_S and now < ended + cut_off_s - _NOTICED_S)
+            is_other = it.process.alive and self.pods[it.rank] != self.pods[worker.rank]
+            if is_other and (it.model.applied or (0,))[0] == generation:
+                began, ended = it.cut_off
+                cut_off_s = min(ended - max(began, stepped_at[it.rank]), OWN_HOLDER_AWAITED_S)
+                waits.append(cut_off_s > _NOTICED_S and now < ended + cut_off_s - _NOTICED_S)
         return bool(waits) and all(waits)
 
     def taken_alone(self) -> set[Position]:
