@@ -224,3 +224,22 @@ Seed 123 **passes by luck.** A first repair also gave such a job its one-trip su
 
 Live jobs were cut off wholly, in flaps, one way, and from the lead's pod only. Meanwhile they were signalled, killed, stopped or relaunched. Every step had an unbroken run's sum of absolute weights, to 1e-7, and every job's checkpoint was exported.
 **One loss is still open.** A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant by then, so the other pod went on from step 36 without a wait. The explorer did not show that.
+
+## The tests of twins, drift, scale and the planner
+
+A model that wrote none of them read the existing tests that were edited for twins, drift, wide fleets, large steps and the planner. None had to be put back.
+
+| change | verdict |
+| --- | --- |
+| `mirror=False` in `test_default`, `test_premises` and `test_small_fleet` | As strict. They test coded sums and streaming, which twins would replace. One new case covers the default. No test of a premise has twins on offer |
+| `test_a_script_mirrors_only_on_its_owners_word`; `test_first_job` | They follow the new default, with the same inequalities. The hint is still required where twins are impossible |
+| the table's `twin` cells | New. A recipe with `state` passes on misses alone, so it shows only that misses do no harm |
+| `bowl`'s floor differs by pod | Needed, as an equal floor now reads as a constant. A new test has such a constant. The live job's 50 steps are stricter than 40 |
+| a pod's shares add up to 1 within 1e-12 | Only rounding: a pod may now have six gateways |
+| `rest=True` in `test_only_uneven_pods_rest` and the snapshot's forecast | The same jobs, as a scenario's `mirror` used to imply it. Only the new case with no monitor has 20% |
+| outliers; `test_average`; the words in `test_accounts` | As strict, with more cases |
+| the explorer delays parts that can wait | Stricter, but its trainers label no part with a step, so it missed the bug below. Two wrappers of `send_message` drop `can_wait` |
+| `test_rounding_evaluations` | Its streaming case passes `keep=["step"]` with no check that it needs to. The summed case requires the refusal |
+
+The reading found one wrong answer, in no release. Once votes could pass a checkpoint's own parts, the lead might copy its state in memory before the last part came.
+It then labelled them all with the copy's step, and a relaunch gave rank 1 the `state` of rank 0, in silence. The lead now notes the step as it makes its own part (`test_late_parts`).

@@ -30,7 +30,7 @@ def parts_in(last_shard: Blob) -> dict[int, bytes]:
 class StatefulModel(StreamingModel):
     """The weights and the rank's `state` each hold a hash of the steps that led to them."""
 
-    shards, own_step, has_rank_state = _SHARED_SHARDS + 1, 0, True
+    shards, part_step, own_step, has_rank_state = _SHARED_SHARDS + 1, 0, 0, True
 
     def __init__(self, world: World, rank: int) -> None:
         super().__init__(world, rank)
@@ -58,7 +58,7 @@ class StatefulModel(StreamingModel):
         whole = {rank: part for rank, part in parts.items() if part != b"kept"}
         return bytes([_SHARED_SHARDS]) + msgspec.msgpack.encode(_Bundle(whole))
 
-    def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
+    def bundle_all(self, part_step: int, parts: Mapping[int, bytes]) -> bytes:
         return self.bundle(0, parts)
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:

@@ -414,7 +414,8 @@ class SharesWeights(Protocol):
 class HasOwnPart(Protocol):
     """A trainer with state that differs by rank. Its last shard is a bundle of the ranks' parts."""
 
-    # Of the last `own_part`, as the script counts.
+    # Of the last `own_part`: as a checkpoint counts, and as the script does.
+    part_step: int
     own_step: int
 
     async def own_part(self) -> bytes:
@@ -423,7 +424,7 @@ class HasOwnPart(Protocol):
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """The last shard, from parts by rank. `restore` must do without any that are left out."""
 
-    def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
+    def bundle_all(self, part_step: int, parts: Mapping[int, bytes]) -> bytes:
         """The same for a checkpoint, from all the parts that there are. It refuses any misfit."""
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:

@@ -17,7 +17,7 @@ def parts_in(shard):
 
 
 class Splitting(StreamingModel):
-    shards, own_step = 3, 0
+    shards, part_step, own_step = 3, 0, 0
     _renews = False
 
     async def own_part(self):
@@ -34,7 +34,7 @@ class Splitting(StreamingModel):
     def bundle(self, step, parts):
         return b"\2" + msgspec.msgpack.encode({"parts": [part[0] for part in parts.values()]})
 
-    def bundle_all(self, parts):
+    def bundle_all(self, part_step, parts):
         return self.bundle(0, parts)
 
     def part_in(self, last_shard, rank):

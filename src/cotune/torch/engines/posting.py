@@ -119,7 +119,7 @@ class PostingTrainer(Hooks):
         self.twins = Twins(learner)
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
-        self._part_step = self.own_step = 0
+        self.part_step = self.own_step = 0
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
         # The script has asked for its first step.
         self.is_set_up = self.has_checkpoint = False
@@ -304,7 +304,7 @@ class PostingTrainer(Hooks):
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.
         made = await self._call(self._own_part, packs, only_reads=True)
-        self._part_step, self.own_step, part = made
+        self.part_step, self.own_step, part = made
         return part
 
     def go_back_to(self, moment: int) -> None:
@@ -330,7 +330,7 @@ class PostingTrainer(Hooks):
 
     def part_without_script(self, snapshot: Snapshot | None) -> bytes:
         progress = self._learner.state.progress
-        self._part_step, self.own_step = progress.step, progress.own_steps
+        self.part_step, self.own_step = progress.step, progress.own_steps
         self._is_unfinished = not snapshot
         if snapshot and not (snapshot.is_repeated or self.has_left):
             words = "rank %d gives step %d as it was at `step_done()`, without what followed"
@@ -385,14 +385,14 @@ class PostingTrainer(Hooks):
         """A checkpoint counts updates, and `step` counts rounds."""
         if step != ANY_STEP and self._is_unfinished and self._learner.batches.has_state:
             raise Unsavable("no rank that is done with it has left its data's state here")
-        return snapshots.bundle(step if step == ANY_STEP else self._part_step, parts)
+        return snapshots.bundle(step if step == ANY_STEP else self.part_step, parts)
 
-    def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
+    def bundle_all(self, part_step: int, parts: Mapping[int, bytes]) -> bytes:
         state = self._learner.state
         self._learner.replica.check_parts(parts.values())
         if state.extra.objects and not (state.progress.parted or state.refusal):
             own_state.check_alike(parts.values())
-        return snapshots.bundle(self._part_step, parts)
+        return snapshots.bundle(part_step, parts)
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         parts = snapshots.own_parts_in(last_shard).items()

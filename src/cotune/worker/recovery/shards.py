@@ -63,6 +63,8 @@ class Shards:
         uploader.enter(plan, pacer, start.upload, start.saving)
         # On the lead: the ranks' own parts, by the generation and step of their snapshot.
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
+        # The trainer's counts at its own. A copy in memory may move those before the others come.
+        self._counts = 0, 0
         self._plan, self._near_pods = plan, self._placement.near_pods
         self._weight = download_weight(plan, self._placement.rank, self._near_pods)
         self.machine = plan.pod(self._placement.rank).machine(self._placement.rank)
@@ -277,10 +279,13 @@ class Shards:
         parts = self._gathered.get(newest, {})
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
+        if is_news and part.rank == self._placement.rank:
+            self._counts = self._trainer.part_step, self._trainer.own_step
         if is_news and len(parts) == len(self._participants):
+            part_step, own_step = self._counts
             given = {rank: its for rank, its in parts.items() if its}
-            last = with_life(self._trainer.bundle_all(given | of_absent), self._life)
-            self.uploader.add(newest, {self._trainer.shards - 1: last}, self._trainer.own_step)
+            last = with_life(self._trainer.bundle_all(part_step, given | of_absent), self._life)
+            self.uploader.add(newest, {self._trainer.shards - 1: last}, own_step)
 
     def close(self) -> None:
         self.uploader.leave()
