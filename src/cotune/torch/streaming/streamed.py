@@ -47,8 +47,6 @@ from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sendi
 
 # The tallies of all such settings are laid out alike.
 _ANY_STREAMING = Setting(1, 1, landing="split")
-# Of an average's first two steps. At 1 none would be kept, and a settling would move what is shown.
-_FIRST_GAIN = 1 - 2.0**-24
 
 _log = logging.getLogger(__name__)
 
@@ -504,8 +502,10 @@ class Streamed:
         elif self._will_unite or heard.needs_latest:
             weights.average(1, {})
         elif not average.kept("latest"):  # Or else it had finished before this launch.
-            gain = gain_at(self._step + 1) if self._step > 1 else _FIRST_GAIN
-            weights.average(gain * heard.is_applied, saved)
+            if self._step < 2 and heard.is_applied:
+                weights.begin_average()  # With none, a settling would move what is shown.
+            else:
+                weights.average(gain_at(self._step + 1) * heard.is_applied, saved)
         average.drop("average")
 
     def _earners(self) -> set[int]:

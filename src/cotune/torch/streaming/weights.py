@@ -313,6 +313,14 @@ class PodWeights:
             self._shown = self._derive(self._shown, self._shown, self._latest, gain)
         self.averages = gain < 1
 
+    def begin_average(self) -> None:
+        """After a landing, makes the average equal to the agreed weights, to the bit."""
+        if self.averages:
+            self._shown = self._derive(self._shown, self._latest, self._latest, 0)
+        else:
+            self._latest = self._derive(self._latest, self._shown, self._shown, 0)
+        self.averages = True
+
     def adopt_agreed(self) -> None:
         """Drops what is left of the pseudo-gradient, and any update."""
         self._check_model()
