@@ -113,5 +113,6 @@ their predictions held: each rank has a memory in `state` there. The rig now tak
   until the script's other threads sleep. `_Fork` would skip such hooks, but PyTorch needs its own to mend its pool of threads in the twin.
 - A script's handler for `SIGCHLD` heard each twin's end, and one that watched a helper ended its job. Such a script now gets no twins. A raw `clone` would hide the child from that and from
   `os.wait()`, but skips the hooks as `_Fork` does. A double fork would leave orphans, and lose the signal that ends a twin with its worker.
+- A script that waited until no child was left hung for good. An idle twin now ends after ten seconds and eight of its passes, and is forked anew with no miss.
 - A mapped dataset's pages counted as memory that a twin would need.
 - Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.

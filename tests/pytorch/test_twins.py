@@ -4,6 +4,7 @@ import os
 import random
 import time
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from queue import Queue
 from threading import Thread
@@ -18,7 +19,7 @@ from torch.utils.data import DataLoader, Dataset, default_collate
 from cotune.torch import Job, Session
 from cotune.torch.data.resumable import Resumable
 from cotune.torch.engines.posting import PostingTrainer
-from cotune.torch.twins import room, twins
+from cotune.torch.twins import room, twin, twins
 from tests.pytorch.test_mirroring import Counting, Lazy, Remembering, Taught, launch, strided
 from tests.pytorch.toys import classifier, points, weights
 
@@ -289,6 +290,18 @@ class HangsInATwin(Script):
     def factor(self, number, step):
         time.sleep(600 * (os.getpid() != self.pid))
         return 1.0
+
+
+class WaitsForItsChildren(Script):
+    def run(self, **options):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(twin, "_IDLE_S", 1.5)
+            super().run(**options)
+
+    def after(self, result):
+        with suppress(ChildProcessError):
+            while result.step == 3:
+                os.wait()
 
 
 class LacksMemory(Script):

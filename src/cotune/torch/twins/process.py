@@ -7,6 +7,7 @@ import pickle
 import socket
 from collections.abc import Sequence
 from itertools import accumulate
+from multiprocessing.connection import wait
 from typing import Any
 
 import numpy as np
@@ -83,6 +84,10 @@ class Process:
             return pickle.load(self._reader)
         except (EOFError, pickle.UnpicklingError):
             raise ConnectionResetError from None
+
+    def stirs_within(self, seconds: float) -> bool:
+        """Whether the other side sends more, or ends."""
+        return bool(wait([self._socket], seconds))
 
     async def has_sent(self) -> None:
         loop, is_so, number = asyncio.get_running_loop(), asyncio.Event(), self._socket.fileno()

@@ -169,7 +169,8 @@ class Twins:
     def _is_ready(self, twin: _Forked) -> bool:
         """One that has failed since its last answer can still be replaced."""
         try:
-            return not (twin.is_busy or twin.is_new or twin.process.receive())
+            is_idle = not (twin.is_busy or twin.is_new or twin.process.receive())
+            return is_idle and not twin.process.stirs_within(0)
         except OSError:
             return False
 
