@@ -10,6 +10,7 @@ from queue import Queue
 from threading import Thread
 
 import numpy as np
+import psutil
 import pytest
 import torch
 from torch import nn
@@ -406,3 +407,36 @@ def test_so_it_is_to_rounding_on_other_pods(tmp_path, workers, pod_size):
         for (summed, saw, _), (twinned, seen, steps) in zip(*runs, strict=True):
             np.testing.assert_allclose(twinned, summed, atol=1e-5)
             assert seen == saw and {*steps[:-1]} == {True}
+
+
+UNKNOWN = random.Random(0)
+
+
+def draws_in_a_process(folder):
+    script, stock = Script(folder), Script.loss
+    options = {"num_workers": 1, "multiprocessing_context": "fork"}
+    script.make_loader = partial(
+        points, 96, collate_fn=lambda it: (*default_collate(it), UNKNOWN.random()), **options
+    )
+    script.loss = lambda batch, *rest: (draws.append(batch[2]), stock(script, batch, *rest))[1]
+    script.factor, draws = lambda *_: 1 + script.rank, []
+    script.run(epochs=1, pin=(32, 1, "twin"))
+    return draws
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ending twins restarts the loader")
+def test_misses_make_no_loader_repeat_its_draws(tmp_path):
+    [(draws, _)] = launch(tmp_path, partial(draws_in_a_process, tmp_path))
+    assert len({*draws}) == len(draws)
+
+
+def children_in_a_step(folder):
+    script, children = Script(folder), []
+    script.after = lambda _: children.extend(psutil.Process().children())
+    script.run(max_steps=1, pin=TWINS)
+    return len(children)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin is its worker's child")
+def test_a_script_has_no_child_that_it_did_not_start(tmp_path):
+    assert launch(tmp_path, partial(children_in_a_step, tmp_path)) == [(0, 0)]
