@@ -243,3 +243,14 @@ A model that wrote none of them read the existing tests that were edited for twi
 
 The reading found one wrong answer, in no release. Once votes could pass a checkpoint's own parts, the lead might copy its state in memory before the last part came.
 It then labelled them all with the copy's step, and a relaunch gave rank 1 the `state` of rank 0, in silence. The lead now notes the step as it makes its own part (`test_late_parts`).
+
+## After the first full run with twins
+
+These have had no second reader.
+
+| check | change |
+| --- | --- |
+| the broken build in which both sides go on | Random cuts had caught it at 3 of 1,000 seeds, and now at none, as the controller's second witness also stops it. With the old `origins.py` the same three fail. That build now lacks the controller's wait too. The directed test still takes out only the workers' defence |
+| the walk-through's claimed saving | **Weaker than as first written.** It compared two jobs' wall times, and under load the least claim was 12.17 s for a measured 11.97. It now asks that each job is quicker than the plain one, and claims less than that one's time. `benchmarks/savings.py` judges the claims |
+| `curves.json` | The streamed curve follows the threshold of outliers, from 3 to 2.5. With 3, the old one still holds |
+| the audit's `averages_follow` | Unchanged. It failed at seed 6603 on an average that began a rounding away from the weights, and the product was fixed |

@@ -15,3 +15,15 @@ What still grows for a time: a tombstone, for one to two days after each deletio
 `benchmarks/live_soak.py` found these. Its random faults pause and cut off nodes but restart none, as a restart would hide a leak.
 
 Tests: tests/cluster/store/test_memory.py, and `test_a_deleted_jobs_folder_goes_without_a_restart_unless_it_has_just_changed`.
+
+## Two hours
+
+`python -m benchmarks.live_soak --minutes 120` ran 6e820902 on three cores of a busy machine. It finished 717 of 721 jobs with no violation, and **failed its verdict** on memory.
+Descriptors, files and disks were flat. These are median resident megabytes in each 20 minutes:
+
+| | 20 | 40 | 60 | 80 | 100 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the controller that grew most | 89 | 100 | 104 | 101 | 107 | 114 |
+| the store node that grew most | 76 | 75 | 77 | 80 | 83 | 84 |
+
+Neither rise was traced.

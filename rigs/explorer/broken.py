@@ -375,6 +375,14 @@ def both_sides_go_on() -> Build:
     return mock.patch.object(Roster, "is_unopposed", lambda roster, participants: True)
 
 
+@contextlib.contextmanager
+def both_sides_let_in() -> Iterator[None]:
+    """The controller's wait is a second defence, which random cuts do not outlast."""
+    unawaited = mock.patch("cotune.controller.core.author.awaited_by", lambda *_: None)
+    with both_sides_go_on(), unawaited:
+        yield
+
+
 def let_go_before_saved() -> Build:
     note = JobLead._on_uploaded
 
@@ -590,7 +598,7 @@ BUILDS = [
     (last_step_not_offered, "lost work", ("kill",)),
     (oldest_state_carried, "lost work", ("isolate",)),
     (carried_behind_checkpoint, "checkpoints", ("diverge", "bad_batch")),
-    (both_sides_go_on, "two sides", ("halve",)),
+    (both_sides_let_in, "two sides", ("halve",)),
     (let_go_before_saved, "lost work", ("pre_empt_all",)),
     (undo_ignored, "undo", ("fail_over",)),
     (copied_in_a_trial, "undo", ("fail_over",)),

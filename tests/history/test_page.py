@@ -273,7 +273,7 @@ def test_every_job_keeps_some_decisions_and_streaming_is_shown(report, monkeypat
 async def test_every_kind_of_step_is_drawn_and_named(report, tmp_path):
     content = content_of(read_history(report.parent))
     job, settings = content.jobs[0], [Setting(32, 1), Setting(0.5, 1, landing="split")]
-    settings += [Setting(32, 1, landing=each) for each in ("mirror", "rest")]
+    settings += [Setting(32, 1, landing=each) for each in ("mirror", "rest", "twin")]
     assert [it.kind for it in settings] == [*KINDS]
     each_s = (content.ended - content.began) / len(settings)
     steps = [

@@ -255,7 +255,7 @@ def test_a_seed_gives_the_same_run_again():
 @pytest.mark.parametrize(("build", "kind", "faults"), broken.BUILDS)
 def test_a_broken_build_is_caught(build, kind, faults):
     # Of three workers, one is alone on its side, and then very seldom asks to go on.
-    workers = 6 if build is broken.both_sides_go_on else 3
+    workers = 6 if build is broken.both_sides_let_in else 3
 
     def breaches(seed):
         return explore(seed, faults, workers=workers, deadline=150).breaches
