@@ -116,3 +116,24 @@ Our first version of the first fix also learned its own guess as an overhead, wh
 
 Twenty jobs followed waves of 7 s, a tenth at a time, and so were always late. They took 2.42 times their compute, where mirroring throughout takes 2.05, and reversed 4.2 times a job-minute (simulated).
 After four turns of under 12 s each, the forecast now averages them, which gives 2.15 and 0.56. The first two waves are still chased.
+
+## After those fixes
+
+Live training of f8eaa85f on 32 cores, one run at each seed. Both seeds were new, so there is no old run to set beside them, and **no gain is shown**.
+
+| seed | seconds | over padded compute | over `alone` | `one-pod` over it | free spine used | reversals |
+| --- | --- | --- | --- | --- | --- | --- |
+| 167, before the fixes | 227 | 1.83 | 1.75 | 1.24 | 0.42 | 0.16 |
+| 173 | 234 | 1.92 | 1.93 | 1.15 | 0.46 | 0.32 |
+| 179, with two failovers | 235 | 1.92 | | | 0.55 | 0.29 |
+
+Seeds differ by more than any change here. The simulator, which must use the seen models, gives 1.79, 1.81 and 1.71 at those seeds, or 2, 6 and 11% less. It gives 1.80 before and after the fixes.
+The later runs' machine was also more contended. Each failover took 1.0 to 1.5 s to the next saved configuration, and no job returned to a failed setting.
+
+Five jobs on three cores, in turns and with the first three fixes only, took 120, 113 and 116 s before, and 116, 111 and 107 after. A job whose setting never changed varied as much, so that shows nothing either.
+
+At seed 179 a `distance-field` with a tolerance ended 2.8% above DDP. Two exact jobs of that model ended 2.0% above and 2.5% below, and DDP's own loss at that job's seed moves 1.4% with the number of workers.
+So one run cannot tell harm from that recipe's scatter. It needs paired seeds.
+
+What stands in the way is the repeated passes of exact jobs, and the planner cannot remove those: knowing the future gains 2.5%.
+Fewer bytes for a sum on four pods would help, as would cutting a micro-batch among a resting job's workers, which we estimate at 4% of the fleet's time.
