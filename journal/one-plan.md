@@ -110,7 +110,7 @@ What a job measures just before it leaves the link is its worst, and it then mea
 - Streamed pieces of 20 kB took 30 to 60 ms on busy machines, which passed for a link a third as fast as its monitor said. The tuner then expected 0.95 MB/s for a sum that got 3.4.
 
 Now only a settled coder's bytes count, waits are forgotten over 50 steps, and small crossings do not overrule a monitor.
-Our first version of the first fix also learned its own guess as an overhead, which cancelled it. One live run of that took 1.89 where the old code took 1.83, with every pass 2.5% slower too.
+Our first version of the first fix also learned its own guess as an overhead, which cancelled it. One live run of that took 1.89 where the old code took 1.83, with every pass 2.5% slower too. Its worst job took 1.70 of its time under `one-pod`.
 
 ## Quick waves
 
