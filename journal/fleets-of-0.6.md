@@ -45,5 +45,25 @@ That recipe does not magnify rounding, so it can test rest itself: pinned there 
 
 ## The final headline runs
 
-[The manual](../docs/figures.md#the-headline-fleet) has the times. The fleet with both options took 35 to 36 s at every seed, so its ratio moves mostly with the run of `alone`, which took 17 to 19 s.
+These ran before twins. Their times end this page. The fleet with both options took 35 to 36 s at every seed, so its ratio moves mostly with the run of `alone`, which took 17 to 19 s.
 With both, `flow-policy` streamed in only 0 to 28% of its steps and `vae-strokes` in 55 to 60%, where the tolerance alone streams 85% or more. A streamed step of theirs took 65 ms and a mirrored one 88, so that choice probably loses time.
+
+These are of d1f5f747, at seeds 151, 157 and 163, on a quiet machine of 32 cores. Compute took 19.3, 18.5 and 17.0 s, on spines of 768, 905 and 893 Mb/s.
+
+| each job passes | seconds | over compute | aim | worst loss over DDP's | worker-hours |
+| --- | --- | --- | --- | --- | --- |
+| no option; one seed, extended from 12% of its steps | 198 | **10.3** | 2.2 | not compared | 1.40 |
+| `mirror=True` | 42.5, 42.4, 45.6 | **2.21, 2.29, 2.69** | 2.2 | 1.010, 1.016, 1.006 | 0.29 |
+| `tolerance=0.02` | 53.4, 51.6, 52.1 | **2.77, 2.79, 3.07** | 1.8 | 1.005, 1.012, 1.005 | 0.36 |
+| both | 34.6, 34.8, 36.1 | 1.80, **1.88, 2.13** | 1.8 | 1.006, 1.016, 1.020 | 0.24 |
+| `one-pod`, without cotune | 27.4, 25.1, 25.3 | 1.42, 1.35, 1.49 | | 1.009, 1.003, 1.006 | 0.09 |
+
+**One pod is faster here than any of them.** With `mirror=True`, the fleet takes **1.55, 1.69 and 1.80** of its time, where the aim is 1.10. Much of that is the machine, on which 12 workers run faster than 24.
+With the freed cores kept busy, `one-pod` took 35.5 s at seed 151, and mirroring **1.20** times that.
+
+With `mirror=True`, 95 to 99% of the steps were mirrored. With the tolerance, 86% streamed, and the exact sums took about half of the time. With both, about two thirds streamed.
+
+## With twins
+
+Two runs at seed 67 gave 1.72 and 1.73 with no option, and we took the aim for met. Their compute had taken 23 s. Three new seeds gave 2.50, 1.94 and 2.39, as [the manual](../docs/figures.md#the-headline-fleet) says.
+In seconds the five runs took 40 to 50, so most of that spread is the run of `alone`.
