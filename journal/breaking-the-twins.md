@@ -71,3 +71,5 @@ They train rightly. Most end their twins after five steps, with a line in the lo
 - Three faulted runs ended far from their reference. The recipe had BatchNorm over two rows, and two summed runs on different pods were as far apart. With a stable recipe the same seeds passed.
 - An Accelerate relaunch differed from an unbroken run, with twins or without. The script counted its batches from 0 after a resume, against the manual, and so evaluated at other steps.
 - A thread inside OpenBLAS did not hang the fork in two of the tester's scripts. The twins' author then made it do so, and fixed that.
+
+The fix for a `SIGCHLD` handler behind PyTorch's is undone, as it read a closure's variables by name. That bug is open again.

@@ -345,7 +345,10 @@ def test_data_that_no_other_rank_can_read_is_refused(options, words):
         terms(**options, mirror=True)
 
 
-@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize(
+    "is_wrapped",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="PyTorch's handler hides it"))],
+)
 def test_a_script_that_would_hear_of_a_twins_end_gets_none(is_wrapped, monkeypatch):
     before = signal.signal(signal.SIGCHLD, lambda *_: None)
     try:

@@ -18,7 +18,6 @@ import threading
 import time
 from collections.abc import Collection, Iterator
 from contextlib import suppress
-from inspect import getclosurevars, isfunction
 from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Any
@@ -65,10 +64,8 @@ def is_possible() -> bool:
 def would_be_heard() -> bool:
     """Whether a handler other than PyTorch's or the job's would hear of a copy's end."""
     handler = signal.getsignal(signal.SIGCHLD)
-    while isfunction(handler) and str(handler.__module__).startswith(("torch.", "cotune.")):
-        found = getclosurevars(handler).nonlocals  # Each calls the one that it has replaced.
-        handler = found.get("previous_handler") or found.get("theirs") or signal.SIG_DFL
-    return handler not in (signal.SIG_DFL, signal.SIG_IGN)
+    is_harmless = str(getattr(handler, "__module__", "")).startswith(("torch.", "cotune."))
+    return not (is_harmless or handler in (signal.SIG_DFL, signal.SIG_IGN))
 
 
 def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
