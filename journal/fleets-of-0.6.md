@@ -67,3 +67,7 @@ With `mirror=True`, 95 to 99% of the steps were mirrored. With the tolerance, 86
 
 Two runs at seed 67 gave 1.72 and 1.73 with no option, and we took the aim for met. Their compute had taken 23 s. Three new seeds gave 2.50, 1.94 and 2.39, as [the manual](../docs/figures.md#the-headline-fleet) says.
 In seconds the five runs took 40 to 50, so most of that spread is the run of `alone`.
+
+## The last runs
+
+Their seeds were fixed before the last changes: 197, 199 and 211 for the headline fleet beside 32084992, 223 for its other shapes, 227 for the forty-job fleet, and 229 for the mixed one.
