@@ -68,6 +68,16 @@ def test_a_stream_that_never_repeats_goes_on_through_a_new_generation(aborts, re
     assert seen == stream.given
 
 
+def test_a_worker_that_joins_between_steps_has_the_fingerprint_of_one_that_goes_on():
+    old, new = (marked(DataLoader(range(SAMPLES), 2, shuffle=True), rank, 2) for rank in (0, 1))
+    old.adopt(old.offer())
+    old.seek(0, 0), old.take(), old.step_done()
+    first, state = old.fingerprint, old.state_dict()
+    old.rewind(), new.load_state_dict(state)
+    old.seek(0, 4), new.seek(0, 4)
+    assert first != old.fingerprint == new.fingerprint
+
+
 def test_other_quotas_leave_the_sampler_as_the_script_has_set_it():
     samplers = InPlace(), InPlace()
     loaders = (DataLoader(range(SAMPLES), 2, sampler=it, collate_fn=list) for it in samplers)

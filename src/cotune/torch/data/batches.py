@@ -106,6 +106,8 @@ class Batches(Source[Batch]):
         # What a checkpoint gave. It waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
         self._loaded_is_own = False
+        # It was rewound between two steps, and has loaded no state since.
+        self._stands = False
         # What `resized` gave, until a step has been done from it.
         self._resized: Mapping[str, Any] | None = None
         # Of the open epoch: its order; the earliest position that it can still give; the offer
@@ -234,6 +236,13 @@ class Batches(Source[Batch]):
             )
 
     def rewind(self) -> None:
+        """Between steps it stays as it is: new processes would repeat an unknown generator."""
+        is_between = self._has_stepped and not (self._loaded or self._mark or self._opening)
+        self._stands = is_between and self.deal.has_share(self._rank)
+        if not self._stands:
+            self._load_own()
+
+    def _load_own(self) -> None:
         if self._loaded is None:
             self._loaded, self._loaded_is_own = self.state_dict(), True
 
@@ -280,7 +289,9 @@ class Batches(Source[Batch]):
 
     def seek(self, epoch: int, position: int) -> int:
         saved = None
-        if self._loaded is not None and self._can_go_on(epoch, position):
+        if self._stands:
+            self._renew_fingerprint(epoch, position)
+        elif self._loaded is not None and self._can_go_on(epoch, position):
             self._go_on(position)
         elif self._loaded is not None:
             packed = self._caught_up(self._loaded, position)
@@ -402,6 +413,9 @@ class Batches(Source[Batch]):
         return {**state, "bookmark": mark.freeze()()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
+        if self._stands:
+            self._stands = False
+            self._load_own()
         self._loaded_is_own &= state == self._loaded
         self._loaded = state or {"bookmark": None}
         if self.reader.is_trainers and not self._loaded_is_own and self._loaded["bookmark"]:
@@ -455,6 +469,13 @@ class Batches(Source[Batch]):
         return not self._dealt or bool(
             theirs and self._draws and theirs.opening == self._draws.opening
         )
+
+    def _renew_fingerprint(self, epoch: int, position: int) -> None:
+        """A worker that has just come takes its own here."""
+        self._stands, self._data_digest = False, None
+        if self._dealt and self._tape and epoch == self._epoch:
+            with self._tape.keeping_place():
+                self._deal(self._skip(self._done(position)))
 
     def _go_on(self, position: int) -> None:
         assert self._loaded

@@ -4,6 +4,7 @@ import io
 import pickle
 from collections import deque
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from itertools import islice
 from typing import Any
 
@@ -11,6 +12,7 @@ from torch import Tensor
 
 from cotune.torch.data.order import Loaded, Order
 from cotune.torch.generators import Generators, States
+from cotune.torch.tools import swapped
 
 
 class Tape(Iterator[Any]):
@@ -45,6 +47,9 @@ class Tape(Iterator[Any]):
             self._items.clear()
             self._first = item
         self._next = item
+
+    def keeping_place(self) -> AbstractContextManager[None]:
+        return swapped(self, _next=self._next)
 
     def read_to(self, item: int) -> None:
         """As in a replay."""
