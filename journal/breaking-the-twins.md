@@ -9,7 +9,7 @@ hour to make a script that follows the manual train or report wrongly through a 
 - A `SIGCHLD` handler that is first set in mid-run hears a twin end. One that is set before the job now gets no twins.
 - The fork restarts the worker's OpenMP threads, which then follow `torch.set_flush_denormal`. A count of denormal values differed, and the weights did not.
 
-These are open, and are in [the limits](../docs/limits.md). The gate would have such scripts need a keyword, but the job cannot tell the first from any other script.
+The first two [have since been fixed](twins.md#a-child-that-nobody-hears-of), and the third is in [the limits](../docs/limits.md).
 
 ## Method
 
@@ -31,10 +31,10 @@ Not tried: several machines, a long round trip, unlike processors, a cgroup that
 
 | find | seen | now |
 | --- | --- | --- |
-| A script's `SIGCHLD` handler hears each twin end | A script that watched a helper process exited with 1 after its first epoch. | Fixed: it gets no twins. Open if the handler is first set in mid-run. |
+| A script's `SIGCHLD` handler hears each twin end | A script that watched a helper process exited with 1 after its first epoch. | Fixed: a twin sends no signal |
 | The same, once PyTorch's handler wraps the script's | The first fix missed it. | Fixed |
-| `os.wait()` waits for the twin | The job hangs. | Open |
-| The end of twins restarts a loader's processes | A generator in them that the job was not given repeated its draws, so the weights differed. | Open, in the limits |
+| `os.wait()` waits for the twin | The job hangs. | Fixed |
+| The end of twins restarts a loader's processes | A generator in them that the job was not given repeated its draws, so the weights differed. | [Fixed](twins.md#the-end-of-twins) |
 | Restarted OpenMP threads flush denormals | See above. | Open |
 | Not twins: a process's first square root on two threads can round otherwise | The manual's model failed with "the workers' weights differ after step 1" in 4 of 50 launches. Plain PyTorch showed it in 12 of 700 processes, and in none of 700 after one call on one thread. | Fixed: 0 of 60 |
 | Not twins: `multiprocessing.Pool` between steps | The job hung as the pool ended its children, which had inherited the job's signal handler. | Fixed: 0 of 6 |
@@ -71,5 +71,3 @@ They train rightly. Most end their twins after five steps, with a line in the lo
 - Three faulted runs ended far from their reference. The recipe had BatchNorm over two rows, and two summed runs on different pods were as far apart. With a stable recipe the same seeds passed.
 - An Accelerate relaunch differed from an unbroken run, with twins or without. The script counted its batches from 0 after a resume, against the manual, and so evaluated at other steps.
 - A thread inside OpenBLAS did not hang the fork in two of the tester's scripts. The twins' author then made it do so, and fixed that.
-
-The fix for a `SIGCHLD` handler behind PyTorch's is undone, as it read a closure's variables by name. That bug is open again.

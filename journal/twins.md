@@ -58,6 +58,28 @@ A collective would hang in a twin, and trainers make some only to log. So there 
 Lightning's loggers and Accelerate's trackers are turned off there. A Hugging Face pass with a backward of its own, as TRL's has, needs all ranks' numbers of labels. A twin
 then begins after its worker's passes, and is given what those heard.
 
+## A child that nobody hears of
+
+A twin was first an ordinary child. So a `SIGCHLD` handler heard each one end, and a script that called `os.wait()` until no child was left hung.
+
+| option | result |
+| --- | --- |
+| no twins for a script with a handler, and an idle twin ends after ten seconds | Built first. It missed handlers that were wrapped or set later, and `os.wait()` still returned twins. |
+| a go-between that ends at once | Not built. Its own end is heard, and its orphan stays a zombie under a PID 1 that reaps none. |
+| a lasting go-between that is a copy | Not built. Each twin would take two forks, and keep a third copy of what both others have written. |
+| a lasting go-between that shares the worker's memory, and calls `fork` | Not built. A thread that a library's hook starts again after a fork would belong to the wrong process. That risk falls on the worker. |
+| `clone` with no exit signal | The kernel then hides the child from `wait` and sends no signal. But it skips glibc's and the libraries' hooks, which mend their locks and pools of threads. |
+| **that, and the copy calls `fork` under a filter that makes it return 0** | Chosen. glibc then runs its hooks as in a child, with no second process. None runs in the worker, so all of the risk is a twin's, and costs only time. |
+
+The hooks that prepare for a fork now run where the other threads are gone. OpenBLAS's would wait for its threads to end, so it is first told that it has none. gRPC's does so too, and that of SciPy's FFT with several threads: such scripts
+took 20 s for five misses, and lost their twins. So after one copy has hung for five seconds, the later ones run no hooks. The script with gRPC then twinned every step. A pass that itself uses the threads of that FFT
+still hangs its twins. That is what this design costs. A twin is still listed in `/proc`, so `psutil` finds it. A thread reaps it at once, in case a script kills it and waits for it to be gone.
+
+## The end of twins
+
+Misses end twins by a regroup, and each regroup dealt the data again, in new loader processes. Those got back the generators that the job knows. A module's own began again, and repeated its draws.
+A regroup between two steps, for whatever reason, now leaves the loader alone. Only a step that is done again, a state that is loaded or another deal restarts it.
+
 ## What it costs
 
 This is `flow-policy` on pods of 1+1, pinned, over loopback on a busy machine (live training). Each figure is the median step of 80, in milliseconds, and the rows took turns three times.
@@ -111,8 +133,6 @@ their predictions held: each rank has a memory in `state` there. The rig now tak
 - A twin that died took its rank's generators with it, and that rank heard a step late. So each such miss was two. A rank now hints all until it has heard that the last step held.
 - A fork was taken to be harmless to the worker. OpenBLAS ends its threads before one, and hung a worker whose other thread was in a product. The worker now first keeps the interpreter's lock
   until the script's other threads sleep. `_Fork` would skip such hooks, but PyTorch needs its own to mend its pool of threads in the twin.
-- A script's handler for `SIGCHLD` heard each twin's end, and one that watched a helper ended its job. Such a script now gets no twins. A raw `clone` would hide the child from that and from
-  `os.wait()`, but skips the hooks as `_Fork` does. A double fork would leave orphans, and lose the signal that ends a twin with its worker.
-- A script that waited until no child was left hung for good. An idle twin now ends after ten seconds and eight of its passes, and is forked anew with no miss.
+- A child was taken to be its parent's own business. A script's handler for `SIGCHLD` heard each twin's end, and one that watched a helper ended its job.
 - A mapped dataset's pages counted as memory that a twin would need.
 - Small mapped files were first copied like locks. A trial of other sizes that wrote to one then passed, where it should fail.

@@ -12,6 +12,7 @@ import socket
 import subprocess
 import sys
 import threading
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -62,11 +63,11 @@ ACTS = {
 
 
 def in_a_copy(act, report):
-    if not (pid := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
+    if not (copy := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
         with contextlib.suppress(BaseException):
             act()
         os._exit(0)
-    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    return copy.wait()
 
 
 @pytest.mark.parametrize("act", ACTS)
@@ -112,15 +113,39 @@ def fork_beside_a_product():
 
     (thread := threading.Thread(target=multiply, daemon=True)).start()
     faulthandler.dump_traceback_later(30, exit=True, file=sys.__stderr__)
+    report = mmap.mmap(-1, 1)
     for _ in range(10):
-        in_a_copy(bool, mmap.mmap(-1, 1))
+        in_a_copy(lambda: report.write_byte(report[0] + int((square @ square).all())), report)
     is_done.set()
     thread.join()
-    return True
+    return report[0]
 
 
-def test_a_fork_hangs_no_thread_that_is_in_blas(tmp_path):
-    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_a_product) == [True]
+def test_a_fork_hangs_no_thread_that_is_in_blas_and_the_copy_has_blas_too(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_a_product) == [10]
+
+
+def fork_with_native_hooks():
+    ran, report = [], mmap.mmap(-1, 3)
+    hooks = [ctypes.CFUNCTYPE(None)(partial(ran.append, it)) for it in b"bpc"]
+    LIBC["__register_atfork"](*hooks, None)
+    in_a_copy(lambda: report.write(bytes(ran)), report)
+    return bytes(ran), report[:]
+
+
+def test_a_native_librarys_hooks_run_only_in_the_copy(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_with_native_hooks) == [(b"", b"bc\0")]
+
+
+def fork_with_a_hook_that_hangs():
+    containment._PATIENCE_S, report = 1.0, mmap.mmap(-1, 1)
+    LIBC["__register_atfork"](LIBC.pause, None, None, None)
+    in_a_copy(lambda: report.write(b"!"), report)
+    return report[:]
+
+
+def test_a_copy_does_without_hooks_that_hang(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_with_a_hook_that_hangs) == [b"!"]
 
 
 def test_a_copy_reads_files_and_has_threads(tmp_path):

@@ -2,7 +2,6 @@
 
 import os
 import random
-import signal
 from functools import partial
 
 import numpy as np
@@ -11,7 +10,6 @@ import torch
 from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, Dataset, DistributedSampler
-from torch.utils.data._utils import signal_handling
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
@@ -343,17 +341,3 @@ def test_data_that_no_other_rank_can_read_is_refused(options, words):
     assert "does not let it" in Limits.of(spec).objection("mirror", True, spec.default)
     with pytest.raises(InputError, match=f"mirror=True is not supported: .*{words}"):
         terms(**options, mirror=True)
-
-
-@pytest.mark.parametrize(
-    "is_wrapped",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="PyTorch's handler hides it"))],
-)
-def test_a_script_that_would_hear_of_a_twins_end_gets_none(is_wrapped, monkeypatch):
-    before = signal.signal(signal.SIGCHLD, lambda *_: None)
-    try:
-        monkeypatch.setattr(signal_handling, "_SIGCHLD_handler_set", not is_wrapped)
-        signal_handling._set_SIGCHLD_handler()
-        assert not any(it.kind.keeps_off_spine for it in terms().offered)
-    finally:
-        signal.signal(signal.SIGCHLD, before)

@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import time
 from collections import Counter
 from contextlib import suppress
@@ -10,7 +11,6 @@ from queue import Queue
 from threading import Thread
 
 import numpy as np
-import psutil
 import pytest
 import torch
 from torch import nn
@@ -20,11 +20,12 @@ from torch.utils.data import DataLoader, Dataset, default_collate
 from cotune.torch import Job, Session
 from cotune.torch.data.resumable import Resumable
 from cotune.torch.engines.posting import PostingTrainer
-from cotune.torch.twins import room, twin, twins
+from cotune.torch.twins import room, twins
 from tests.pytorch.test_mirroring import Counting, Lazy, Remembering, Taught, launch, strided
 from tests.pytorch.toys import classifier, points, weights
 
 SUMS, TWINS = (32, 2), (32, 2, "twin")
+UNKNOWN = random.Random(0)
 
 
 class Script:
@@ -167,6 +168,28 @@ class AugmentsInLastingProcesses(Augments):
     processes = *AugmentsInProcesses.processes, ("num_workers", 2), ("persistent_workers", True)
 
 
+class DrawsUnknownInProcesses(Script):
+    """Misses end its twins, and the processes must outlast that."""
+
+    misses, rows, lasts = None, 200, False
+
+    def make_loader(self):
+        def collate(samples):
+            return *default_collate(samples), UNKNOWN.random()
+
+        options = {"multiprocessing_context": "fork", "persistent_workers": self.lasts}
+        return points(self.rows, shuffle=True, collate_fn=collate, num_workers=2, **options)
+
+    def loss(self, batch, number, step):
+        return super().loss(batch, number, step) * batch[2]
+
+
+class DrawsUnknownInLastingProcesses(DrawsUnknownInProcesses):
+    """Each step is an epoch."""
+
+    rows, lasts, options = 16, True, (("epochs", 10),)
+
+
 class DrawsBetweenSteps(Script):
     def after(self, result):
         if self.rank == 0 and result.step % 3 == 0:
@@ -294,15 +317,24 @@ class HangsInATwin(Script):
 
 
 class WaitsForItsChildren(Script):
+    def after(self, result):
+        if result.step == 3 and not os.fork():
+            os._exit(0)
+        with suppress(ChildProcessError):
+            while os.wait():
+                self.seen["children"] += 1
+
+
+class WatchesItsChildren(Script):
+    """Each epoch's end is that of a twin."""
+
     def run(self, **options):
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(twin, "_IDLE_S", 1.5)
-            super().run(**options)
+        super().run(**options)
+        signal.signal(signal.SIGCHLD, self.handler)
 
     def after(self, result):
-        with suppress(ChildProcessError):
-            while result.step == 3:
-                os.wait()
+        if result.step == 2:
+            self.handler = signal.signal(signal.SIGCHLD, lambda *_: self.seen.update(["ended"]))
 
 
 class LacksMemory(Script):
@@ -407,36 +439,3 @@ def test_so_it_is_to_rounding_on_other_pods(tmp_path, workers, pod_size):
         for (summed, saw, _), (twinned, seen, steps) in zip(*runs, strict=True):
             np.testing.assert_allclose(twinned, summed, atol=1e-5)
             assert seen == saw and {*steps[:-1]} == {True}
-
-
-UNKNOWN = random.Random(0)
-
-
-def draws_in_a_process(folder):
-    script, stock = Script(folder), Script.loss
-    options = {"num_workers": 1, "multiprocessing_context": "fork"}
-    script.make_loader = partial(
-        points, 96, collate_fn=lambda it: (*default_collate(it), UNKNOWN.random()), **options
-    )
-    script.loss = lambda batch, *rest: (draws.append(batch[2]), stock(script, batch, *rest))[1]
-    script.factor, draws = lambda *_: 1 + script.rank, []
-    script.run(epochs=1, pin=(32, 1, "twin"))
-    return draws
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ending twins restarts the loader")
-def test_misses_make_no_loader_repeat_its_draws(tmp_path):
-    [(draws, _)] = launch(tmp_path, partial(draws_in_a_process, tmp_path))
-    assert len({*draws}) == len(draws)
-
-
-def children_in_a_step(folder):
-    script, children = Script(folder), []
-    script.after = lambda _: children.extend(psutil.Process().children())
-    script.run(max_steps=1, pin=TWINS)
-    return len(children)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin is its worker's child")
-def test_a_script_has_no_child_that_it_did_not_start(tmp_path):
-    assert launch(tmp_path, partial(children_in_a_step, tmp_path)) == [(0, 0)]

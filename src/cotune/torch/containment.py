@@ -9,6 +9,7 @@ import gc
 import mmap
 import os
 import platform
+import re
 import resource
 import signal
 import stat
@@ -16,7 +17,7 @@ import struct
 import sys
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from multiprocessing.connection import wait
 from pathlib import Path
@@ -27,6 +28,9 @@ import torch
 _PATIENCE_S, _QUIET_S = 5.0, 0.25
 _OMP_PAUSE_SOFT = 1
 _PR_SET_PDEATHSIG, _PR_SET_NO_NEW_PRIVS = 1, 38
+_PR_GET_TID_ADDRESS, _WAIT_FOR_CLONE = 40, -1 << 31
+# The flags of glibc's `fork`, but for the signal that tells the parent of the child's end.
+_AS_A_FORK = 0x1200000
 _PRCTL, _SECCOMP, _SET_MODE_FILTER, _FOR_ALL_THREADS = 157, 317, 1, 1
 _MAP_FIXED = 0x10
 # Shared memory of up to this size may well be a progress bar's lock, so the copy gets its own.
@@ -55,24 +59,43 @@ _PRETEND = _RETURN, 0, 0, 0x50000
 _libc, _holding_libc = ctypes.CDLL(None), ctypes.PyDLL(None)
 # In a copy: tensors that may count their users in shared memory, and so must never be freed.
 _kept: list[object] = []
+# Until a copy has hung, as in a library's hook that waits for its threads. Most need no hook.
+_runs_hooks = True
 
 
 def is_possible() -> bool:
     return (sys.platform, platform.machine()) == ("linux", "x86_64")
 
 
-def would_be_heard() -> bool:
-    """Whether a handler other than PyTorch's or the job's would hear of a copy's end."""
-    handler = signal.getsignal(signal.SIGCHLD)
-    is_harmless = str(getattr(handler, "__module__", "")).startswith(("torch.", "cotune."))
-    return not (is_harmless or handler in (signal.SIG_DFL, signal.SIG_IGN))
+class Copy:
+    """Its end sends no SIGCHLD, and `os.wait()` neither returns it nor waits for it."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid, self._status = pid, 0
+        # Giving its memory back takes about as long as a step.
+        self._reaper = threading.Thread(target=self._reap, name="cotune-reaper", daemon=True)
+        self._reaper.start()
+
+    def wait(self) -> int:
+        """Returns its exit code."""
+        self._reaper.join()
+        return os.waitstatus_to_exitcode(self._status)
+
+    def kill(self) -> None:
+        if self._reaper.is_alive():
+            with suppress(ProcessLookupError):
+                os.kill(self._pid, signal.SIGKILL)
+
+    def _reap(self) -> None:
+        self._status = os.waitpid(self._pid, _WAIT_FOR_CLONE)[1]
 
 
-def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> int:
-    """As `os.fork`. The copy keeps these descriptors, and the shared mappings that begin there.
+def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> Copy | None:
+    """None in the copy, which keeps these descriptors, and the shared mappings that begin there.
 
     It dies with the calling thread, and must end by `os._exit`.
     """
+    global _runs_hooks
     if not is_possible():
         raise OSError("a copy of the process can be contained only under Linux on x86-64")
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
@@ -83,28 +106,34 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
         # No handler of the script's may run in a copy that is not contained yet.
         blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         try:
-            if not (copy := _fork_while_others_sleep()):
+            pid = _clone_while_others_sleep()
+            if not (copy := Copy(pid) if pid else None):
                 _contain(parent, [*descriptors, writing], addresses)
                 os.write(writing, b"!")
         finally:
             os.close(writing)
             signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
         # Until then the two still share their locks, and their files' positions.
-        if copy and not (wait([reading], _PATIENCE_S) and heard.read(1)):
-            kill(copy)
+        if copy and not ((has_stirred := wait([reading], _PATIENCE_S)) and heard.read(1)):
+            copy.kill()
+            if _runs_hooks and not has_stirred:
+                _runs_hooks = False
+                return fork(descriptors, addresses)
             raise OSError("the copy of the process could not be contained, as without seccomp")
     if not (copy or has_paused):
         torch.set_num_threads(1)
     return copy
 
 
-def _fork_while_others_sleep() -> int:
-    """OpenBLAS ends its threads before any fork, and hangs if one of the script's is using them.
+def _clone_while_others_sleep() -> int:
+    """A library's lock that another thread held would stay taken in the copy.
 
     So this keeps the interpreter's lock, for which each other thread waits as it leaves a library.
-    It cannot use `os.fork`, whose hooks may give that lock up.
     """
-    interval, copy = sys.getswitchinterval(), -1
+    interval, copy, own_id = sys.getswitchinterval(), -1, ctypes.c_long()
+    with suppress(OSError):  # It tells where glibc keeps this thread's number.
+        _call(_PRCTL, _PR_GET_TID_ADDRESS, ctypes.addressof(own_id))
+    pools = [*_openblas_pools()]
     ctypes.pythonapi.PyOS_BeforeFork()
     try:
         sys.setswitchinterval(2 * _QUIET_S)
@@ -114,12 +143,38 @@ def _fork_while_others_sleep() -> int:
             if time.monotonic() > deadline:
                 raise OSError("another of the script's threads is busy in native code")
             _holding_libc.usleep(200)
-        if (copy := _holding_libc.fork()) < 0:
-            raise OSError("the kernel has refused to fork")
+        if not (copy := _call(_CLONE, _AS_A_FORK, 0, 0, own_id.value)):
+            _run_hooks_of_fork(pools)
     finally:
         getattr(ctypes.pythonapi, "PyOS_AfterFork_Parent" if copy else "PyOS_AfterFork_Child")()
         sys.setswitchinterval(interval + 5e-7)  # It rounds down to a microsecond.
-    return int(copy)
+    return copy
+
+
+def _openblas_pools() -> Iterator[ctypes.c_int]:
+    """Each is true while that library has threads."""
+    for path in {*re.findall(r"/.*openblas.*", _maps())}:
+        with suppress(OSError, ValueError):
+            yield ctypes.c_int.in_dll(ctypes.CDLL(path, os.RTLD_NOLOAD), "blas_server_avail")
+
+
+def _run_hooks_of_fork(pools: Collection[ctypes.c_int]) -> None:
+    """Only glibc's `fork` runs those of native libraries. Here it finds itself in the child."""
+    try:
+        for has_threads in pools:  # Or else its hook would wait for them to end.
+            has_threads.value = 0
+        is_fork = (_LOAD, 0, 0, _ARGUMENTS_AT), (_IF_EQUAL, 0, 1, _AS_A_FORK | signal.SIGCHLD)
+        _filter_system_calls(
+            [(_LOAD, 0, 0, _NUMBER_AT), (_IF_EQUAL, 0, 3, _CLONE), *is_fork, _PRETEND, _ALLOW]
+        )
+        if _runs_hooks and _holding_libc.fork():
+            raise OSError
+    except BaseException:
+        os._exit(1)
+
+
+def _maps() -> str:
+    return Path("/proc/self/maps").read_text(errors="replace")
 
 
 def _is_busy(thread: threading.Thread) -> bool:
@@ -130,20 +185,6 @@ def _is_busy(thread: threading.Thread) -> bool:
     is_alive = _holding_libc.read(file, text, ctypes.c_size_t(len(text))) > 0
     _holding_libc.close(file)
     return is_alive and not text.raw.rpartition(b") ")[2].startswith(b"S")
-
-
-def kill(copy: int) -> None:
-    # A script may have reaped it, and another process may then have its number.
-    with suppress(ChildProcessError, ProcessLookupError):
-        if not os.waitpid(copy, os.WNOHANG)[0]:
-            os.kill(copy, signal.SIGKILL)
-            # Giving its memory back takes about as long as a step.
-            threading.Thread(target=_reap, args=[copy], name="cotune-reaper", daemon=True).start()
-
-
-def _reap(copy: int) -> None:
-    with suppress(ChildProcessError):
-        os.waitpid(copy, 0)
 
 
 def _contain(parent: int, descriptors: Collection[int], addresses: Collection[int]) -> None:
@@ -164,7 +205,7 @@ def _contain(parent: int, descriptors: Collection[int], addresses: Collection[in
         resource.setrlimit(resource.RLIMIT_CORE, (most, most))
         _detach_files(descriptors)
         _detach_shared_memory(addresses)
-        _filter_system_calls()
+        _filter_system_calls(_filter())
         sys.dont_write_bytecode = True
         sys.addaudithook(_refuse_pipes)
     except BaseException:
@@ -189,7 +230,7 @@ def _detach_files(kept: Collection[int]) -> None:
 
 def _detach_shared_memory(kept: Collection[int]) -> None:
     """A write to a mapped file, or to much that other processes see, then ends the copy."""
-    for line in Path("/proc/self/maps").read_text(errors="replace").splitlines():
+    for line in _maps().splitlines():
         span, rights, *_ = line.split()
         start, stop = (int(each, 16) for each in span.split("-"))
         if rights[1::2] != "ws" or start in kept:
@@ -213,8 +254,8 @@ def _refuse_pipes(event: str, arguments: tuple[Any, ...]) -> None:
         raise PermissionError(arguments[0])
 
 
-def _filter_system_calls() -> None:
-    code = b"".join(struct.pack("HBBI", *it) for it in _filter())
+def _filter_system_calls(instructions: Iterable[tuple[int, int, int, int]]) -> None:
+    code = b"".join(struct.pack("HBBI", *it) for it in instructions)
     held = ctypes.create_string_buffer(code)
     program = ctypes.create_string_buffer(struct.pack("HP", len(code) // 8, ctypes.addressof(held)))
     _call(_PRCTL, _PR_SET_NO_NEW_PRIVS, 1)
@@ -245,7 +286,7 @@ def _filter() -> Iterator[tuple[int, int, int, int]]:
 
 
 def _call(number: int, *arguments: int) -> int:
-    call = ctypes.CFUNCTYPE(ctypes.c_long, *[ctypes.c_long] * 7)(("syscall", _libc))
+    call = ctypes.PYFUNCTYPE(ctypes.c_long, *[ctypes.c_long] * 7)(("syscall", _libc))
     if (result := call(number, *arguments, *[0] * (6 - len(arguments)))) == -1:
-        raise OSError
+        raise OSError(f"the kernel has refused system call {number}")
     return int(result)

@@ -501,8 +501,7 @@ class Session(Generic[Batch]):
         """A shard's pass needs its pod, and a trial of other sizes forks for itself."""
         is_alone = not (self._pod or self._learner.resizer.resizable)
         is_on_host = all(it.is_cpu for it in self.model.parameters())
-        may_fork = containment.is_possible() and not containment.would_be_heard()
-        return is_alone and is_on_host and self.data.suits_twins and may_fork
+        return is_alone and is_on_host and self.data.suits_twins and containment.is_possible()
 
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner

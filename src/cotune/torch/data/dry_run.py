@@ -20,7 +20,7 @@ def fork(patience_s: float) -> int | None:
     """Waits for the copy's exit code. In the copy it returns None, and `leave` must follow."""
     try:
         if copy := containment.fork():
-            return os.waitstatus_to_exitcode(os.waitpid(copy, 0)[1])
+            return copy.wait()
     except OSError:
         return FAILED
     _leave_at_any_error()

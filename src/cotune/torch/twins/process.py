@@ -60,8 +60,9 @@ class Process:
         self.gradient: Floats = np.frombuffer(mmap.mmap(-1, 4 * values), np.float32)
         workers, copys = socket.socketpair()
         copys.setblocking(True)
-        self._pid = containment.fork([copys.fileno()], [weights.address, self.gradient.ctypes.data])
-        self.is_copy = not self._pid
+        shared = weights.address, self.gradient.ctypes.data
+        self._copy = containment.fork([copys.fileno()], shared)
+        self.is_copy = not self._copy
         self._socket, other = (copys, workers) if self.is_copy else (workers, copys)
         other.close()
         if self.is_copy:  # It may make no call that is only for sockets.
@@ -85,9 +86,9 @@ class Process:
         except (EOFError, pickle.UnpicklingError):
             raise ConnectionResetError from None
 
-    def stirs_within(self, seconds: float) -> bool:
-        """Whether the other side sends more, or ends."""
-        return bool(wait([self._socket], seconds))
+    def has_stirred(self) -> bool:
+        """Whether the other side has sent more, or ended."""
+        return bool(wait([self._socket], 0))
 
     async def has_sent(self) -> None:
         loop, is_so, number = asyncio.get_running_loop(), asyncio.Event(), self._socket.fileno()
@@ -100,4 +101,5 @@ class Process:
     def kill(self) -> None:
         self._reader.close()
         self._socket.close()
-        containment.kill(self._pid)
+        if self._copy:
+            self._copy.kill()

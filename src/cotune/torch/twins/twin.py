@@ -1,7 +1,6 @@
 """What a twin does: another rank's micro-batches, step after step, in the script's own loop."""
 
 import os
-import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from multiprocessing.queues import Queue as ProcessQueue
@@ -20,10 +19,6 @@ from cotune.torch.tensors.buffers import Value
 from cotune.torch.twins import room
 from cotune.torch.twins.process import Process, Weights
 from cotune.worker.trainer import Assignment
-
-# A twin ends if no order comes for so many seconds, and so many times its passes. That frees its
-# memory for an evaluation, and a script that waits for all of its children.
-_IDLE_S, _IDLE = 10.0, 8
 
 
 class Order(NamedTuple):
@@ -70,7 +65,6 @@ class Twin(Engine):
             buffers, last = learner.buffers.present(), None
             learner.gradients.add_up_in(self._process.gradient)
             while order := self._process.receive():
-                began = time.monotonic()
                 if last in (None, order.progress.step):
                     data.stand_in(self._rank)
                 else:
@@ -87,8 +81,6 @@ class Twin(Engine):
                 yield self, order.setting
                 self.end_backward()
                 self._process.send(None)
-                if not self._process.stirs_within(_IDLE_S + _IDLE * (time.monotonic() - began)):
-                    break
         finally:
             os._exit(0)
 

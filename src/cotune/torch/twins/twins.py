@@ -16,7 +16,6 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
-from cotune.torch import containment
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.buffers import Value
@@ -157,8 +156,6 @@ class Twins:
             if twin and (step < self._lasting_from or not self._is_ready(twin)):
                 self._drop(rank)
             if rank not in self._forked and self._has_memory():
-                if containment.would_be_heard():
-                    raise OSError("the script has a handler for SIGCHLD")
                 if (process := Process(weights, len(gradients.local))).is_copy:
                     return Twin(self._learner, rank, process, weights)
                 self._forked[rank], self._forked_at = _Forked(process, buffers), step
@@ -170,7 +167,7 @@ class Twins:
         """One that has failed since its last answer can still be replaced."""
         try:
             is_idle = not (twin.is_busy or twin.is_new or twin.process.receive())
-            return is_idle and not twin.process.stirs_within(0)
+            return is_idle and not twin.process.has_stirred()
         except OSError:
             return False
 
