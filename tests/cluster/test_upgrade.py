@@ -5,19 +5,23 @@ import asyncio
 import os
 import shutil
 import sys
-from itertools import cycle
+from itertools import count, cycle
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 import cotune
-from cotune.cluster import issue_ticket, wait_until_ready
+from cotune.cluster import Node, calls, issue_ticket, wait_until_ready
 from cotune.cluster.jobs import operator
-from cotune.controller.core.records import entry_prefix
+from cotune.cluster.node import run_node
+from cotune.controller.core.records import decode, entry_prefix, job_prefix
 from cotune.controller.core.status import Explanation, FleetStatus
 from cotune.controller.core.work import Pin
 from cotune.controller.requests import Explain, Status
 from cotune.core.configuration import Setting
+from cotune.core.jobs import JobSpec
+from cotune.core.releases import PREVIOUS
 from cotune.core.tickets import Address
 from cotune.history.check import check
 from cotune.history.files import read_history
@@ -39,6 +43,7 @@ MESSAGES = (
     "storage/checkpoints/nodes/directory"
 )
 THIS_BUILD, LOOPBACK = Path(cotune.__file__).parents[1], "127.0.0.1"
+LAST_TO_UPGRADE = Node("controller", 2)
 HEARTBEAT = "channel.send(presence)"
 
 
@@ -75,7 +80,7 @@ class Steady(Toy):
 
 
 def train(placement, steps=sys.maxsize):
-    spec = msgspec.structs.replace(toy_spec(), name=placement.ticket.job)
+    spec = replace(toy_spec(), name=placement.ticket.job)
     asyncio.run(run_worker(placement, spec, Steady(placement.rank, placement.workers, steps)))
 
 
@@ -155,6 +160,32 @@ async def test_a_pod_is_added_under_a_running_job_and_an_old_ticket_runs_in_it(t
         step = live.newest.checkpoint.step
         await until(lambda: live.newest.checkpoint.step > step)
         assert live.newest.configuration.generation == 1
+
+
+def run_half_upgraded(cluster, node):
+    if node == LAST_TO_UPGRADE:
+        calls.RELEASE = PREVIOUS
+    run_node(cluster, node)
+
+
+@synchronous
+async def test_no_twins_are_offered_while_an_older_replica_is_down_and_may_come_back(tmp_path):
+    """It would exit as soon as it led, as it cannot read a ledger that names them."""
+
+    async def offers_twins(job):
+        ticket, lead = await issue_ticket(live.cluster, job), Address(LOOPBACK, free_port())
+        places = [replace(it, ticket=ticket, lead=lead) for it in await live.placements(2)]
+        spec = replace(toy_spec(twins=True), name=job)
+        await asyncio.gather(*(run_worker(it, spec, Toy(it.rank, 2, 2)) for it in places))
+        [(key, value)] = (await live.ledger.read(job_prefix(job) + "spec")).items()
+        return any(it.kind.predicts for it in decode(key, value, JobSpec).offered)
+
+    async with WatchingOneJob(tmp_path, 0.25, run_half_upgraded).running() as live:
+        live.kill(LAST_TO_UPGRADE)
+        assert not await offers_twins("meanwhile")
+        live.start(LAST_TO_UPGRADE, run_node, live.cluster, LAST_TO_UPGRADE)
+        names = (f"after-{number}" for number in count())
+        await eventually(lambda: offers_twins(next(names)))
 
 
 if __name__ == "__main__":

@@ -91,6 +91,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     is_broken: bool = False
     # It has Garage's files, and has yet to change any.
     is_unmoved: bool = False
+    # The caller fills this in, from the envelope.
+    release: Release = UNNAMED
 
     @property
     def can_be_excused(self) -> bool:
@@ -226,4 +228,5 @@ def _open(message: bytes) -> _Envelope:
 def _report_in(envelope: _Envelope) -> NodeReport:
     if envelope.series == UNNAMED and "is_unmoved" not in msgspec.msgpack.decode(envelope.body):
         raise TooOld(f"it runs {BEFORE_0_5_1}")
-    return msgspec.msgpack.decode(envelope.body, type=NodeReport)
+    report = msgspec.msgpack.decode(envelope.body, type=NodeReport)
+    return msgspec.structs.replace(report, release=envelope.series)

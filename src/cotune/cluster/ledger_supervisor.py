@@ -32,6 +32,7 @@ from cotune.cluster.tasks import race
 from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
+from cotune.core.releases import RELEASE, Release
 from cotune.storage import rejoin
 from cotune.storage.ledger.checksum import read_checked
 from cotune.storage.ledger.members import LedgerDamaged, Members
@@ -70,6 +71,8 @@ class LedgerSupervisor:
         self._excused: tuple[int, ...] = ()
         self._excused_until = 0.0
         self._reports: Sequence[NodeReport | Unreachable] = ()
+        # Of each replica, when it last answered.
+        self._releases: dict[int, Release] = {}
         self._wait = rejoin.Wait("nothing-to-do")
         # Why its member last stopped, until it serves again; and whether it is between two tries.
         self._failure, self._resting = "", False
@@ -103,6 +106,10 @@ class LedgerSupervisor:
             self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
         return msgspec.structs.replace(self._describe(), machine=this_machine())
 
+    def has_older_peer(self) -> bool:
+        """One that is down counts too: it may come back as it was, and lead."""
+        return any(release < RELEASE for release in self._releases.values())
+
     @property
     def _still_excused(self) -> tuple[int, ...]:
         return self._excused if time.monotonic() < self._excused_until else ()
@@ -127,6 +134,9 @@ class LedgerSupervisor:
         timeout = _SLOW_REPORT_S if is_stuck else REPORT_TIMEOUT_S
         nodes = self._cluster.nodes_of("controller")
         self._reports = await gather_reports(self._cluster, nodes, timeout)
+        for number, report in enumerate(self._reports):
+            if isinstance(report, NodeReport):
+                self._releases[number] = report.release
         reports = [each.ledger if isinstance(each, NodeReport) else None for each in self._reports]
         reports[self._replica] = self._report()
         excused = self._still_excused

@@ -88,14 +88,19 @@ async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
 
     with contextlib.closing(await answer_calls(cluster, node, answer, divert, register)):
         work = [supervisor.run(), register.run(), keep_trimmed()]
-        if upgrade:
-            known, rest = lru_cache(1)(cluster.with_stores), (node.number, register, upgrade)
+        if upgrade and isinstance(supervisor, LedgerSupervisor):
+            known = lru_cache(1)(cluster.with_stores)
+            rest = node.number, register, supervisor, upgrade
             work.append(_keep_replica(lambda: known(membership.members), *rest))
         await race(*work)
 
 
 async def _keep_replica(
-    known: Callable[[], Cluster], number: int, register: Register, upgrade: Upgrade
+    known: Callable[[], Cluster],
+    number: int,
+    register: Register,
+    supervisor: LedgerSupervisor,
+    upgrade: Upgrade,
 ) -> None:
     """It begins again if the store comes to need other links, as every booking rests on those."""
 
@@ -110,11 +115,11 @@ async def _keep_replica(
 
     await upgrade.await_store()
     while True:
-        await race(_replica(known, number, register), await_other_than(pods()))
+        await race(_replica(known, number, register, supervisor), await_other_than(pods()))
 
 
 def _replica(
-    known: Callable[[], Cluster], number: int, register: Register
+    known: Callable[[], Cluster], number: int, register: Register, supervisor: LedgerSupervisor
 ) -> Coroutine[Any, Any, None]:
     from cotune.cluster.metrics import NodeMetrics
     from cotune.controller.collector import Stores
@@ -143,6 +148,7 @@ def _replica(
         ),
         history=cluster.history,
         more_metrics=nodes,
+        has_older_peer=supervisor.has_older_peer,
     )
     return race(run_replica(plan), nodes.run())
 

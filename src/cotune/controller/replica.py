@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -57,6 +58,7 @@ class ReplicaPlan:
     # And not an S3 service.
     history: Path | None = None
     more_metrics: Collector | None = None
+    has_older_peer: Callable[[], bool] = bool
 
 
 async def run_replica(plan: ReplicaPlan) -> None:
@@ -77,7 +79,9 @@ class _Replica:
         if plan.more_metrics:
             self._metrics.registry.register(plan.more_metrics)
         on_bad_message = self._metrics.errors.labels("message").inc
-        self._switchboard = Switchboard(plan.fleet, on_bad_message, plan.host_pods)
+        self._switchboard = Switchboard(
+            plan.fleet, on_bad_message, plan.host_pods, plan.has_older_peer
+        )
 
     async def run(self) -> None:
         plan = self._plan

@@ -149,8 +149,9 @@ class Switchboard:
         fleet: FleetSpec,
         on_bad_message: Callable[[], None],
         host_pods: Mapping[str, int] | None = None,
+        has_older_peer: Callable[[], bool] = bool,
     ) -> None:
-        self._host_pods = host_pods or {}
+        self._host_pods, self._has_older_peer = host_pods or {}, has_older_peer
         self._interval = fleet.control_interval
         self._on_bad_message = on_bad_message
         self._bad_messages = 0
@@ -335,7 +336,8 @@ class Switchboard:
             self._slices.promote(identity)
 
     def _presence(self) -> bytes:
-        return encode(Presence(self.leader.term.number if self.leader else None))
+        term = self.leader.term.number if self.leader else None
+        return encode(Presence(term, has_older_peer=self._has_older_peer()))
 
     def _announce(self) -> None:
         presence = self._presence()

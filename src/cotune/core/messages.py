@@ -244,6 +244,8 @@ class Presence(Struct, frozen=True, tag=True):
     is_unled: bool = False
     # It says that unasked too, which does not show that it hears the replica.
     is_answer: bool = True
+    # From a replica: another runs the previous release, and must be able to read the ledger.
+    has_older_peer: bool = False
 
 
 class Locate(Struct, frozen=True, tag=True):

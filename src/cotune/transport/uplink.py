@@ -94,7 +94,7 @@ class Uplink:
         self._term: int | None = None
         self._refusals: dict[Address, Refused] = {}
         self._accepted = False
-        # The replicas that ran an earlier release when they were last heard.
+        # The replicas that ran an earlier release, or knew of one that did, when last heard.
         self.older: set[Address] = set()
         self._led_at = time.monotonic()
         # Of each replica. A refused call says nothing, as a firewall may refuse it too.
@@ -177,7 +177,6 @@ class Uplink:
 
     async def _listen(self, channel: Channel, address: Address) -> None:
         self._open.add(channel)
-        (self.older.add if channel.release < RELEASE else self.older.discard)(address)
         try:
             while True:
                 async with asyncio.timeout(SILENCE_S):
@@ -188,6 +187,8 @@ class Uplink:
                     _log.warning("a controller replica sent a malformed message: %s", error)
                     break
                 if isinstance(message, Presence):
+                    is_older = channel.release < RELEASE or message.has_older_peer
+                    (self.older.add if is_older else self.older.discard)(address)
                     self._follow(channel, message.term)
                     self._heard_at[address] = now = time.monotonic()
                     self._led_at = now if channel is self._leader else self._led_at
