@@ -4,9 +4,10 @@
     python benchmarks/step.py ddp 32 0.5:split --model resnet --workers 2 --steps 200 --turn 10
     python benchmarks/step.py alone 0.125 0.125@../old/src --hosts a b c d --machine 0 --repeats 3
 
-A contender is `alone`, `ddp`, `pod` (DDP within each pod), `diloco:PERIOD`, `powersgd:RANK`, a rung
-or `joint` (default options, which needs `--cluster`). `ddp16`, `pod16` and `diloco16:PERIOD` sum
-with the fp16 hook, `0.5:split` streams, and `@FOLDER` takes cotune from another version's source.
+A contender is `alone`, `ddp`, `pod` (DDP within each pod), `diloco:PERIOD`, `powersgd:RANK`, a
+rung, `default` (no option) or `joint` (which may stream). The last two need `--cluster`. `ddp16`,
+`pod16` and `diloco16:PERIOD` sum with the fp16 hook, `0.5:split` streams, and `@FOLDER` takes
+cotune from another version's source.
 With `--hosts`, run the same command on each machine, with its own `--machine`; the first prints.
 `--tenant` fills part of a spine that you have limited yourself.
 
@@ -37,8 +38,10 @@ from torch.distributed import TCPStore
 DATAGRAM_BYTES, PAUSE_S = 8192, 0.005
 # A tenant that slept after each datagram would fall behind, and take much of a worker's core.
 LEAST_SLEEP_S = 0.001
-NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
+NAMED = re.compile(r"alone|default|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
 OF_THE_WORST = "step_s", "forward_s", "backward_s", "peak_mb"
+TUNED = {"default", "joint"}
+TRAINERS = "transformers", "lightning", "accelerate"
 SIZES = ("width", "layers", "vocabulary", "tokens")
 TASK = ("loop", "model", *SIZES, "steps", "warm_up", "turn", "pods", "verbose", "slow")
 
@@ -92,7 +95,7 @@ def start_rank(options, rank, contender, seed, port, folder):
         "COTUNE_HISTORY": folder / f"{port}-{rank}",
     } | ({"PYTHONPATH": source} if source else {})
     task = {"contender": name, "seed": seed, "far_hosts": far_hosts(options)}
-    task["same_heap"] = options.same_heap and name != "joint" and not name[0].isdigit()
+    task["same_heap"] = options.same_heap and name not in TUNED and not name[0].isdigit()
     task |= {key: getattr(options, key) for key in TASK}
     return subprocess.Popen(
         [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
@@ -188,7 +191,7 @@ def main():
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
     add("--slow", action="store_true", help="the last worker runs at half speed, and may resize")
     add("--same-heap", action="store_true", help="others too keep theirs, and in huge pages")
-    add("--loop", choices=["plain", "session", "transformers", "lightning"], default="plain")
+    add("--loop", choices=["plain", "session", *TRAINERS], default="plain")
     add("--model", default="gpt", help="or a workload; or a number of tensors, of 1M values in all")
     add("--width", type=int, default=768)
     add("--layers", type=int, default=12)
@@ -206,10 +209,10 @@ def main():
     names = {each.partition("@")[0] for each in options.contenders if not each[0].isdigit()}
     if unknown := [name for name in names if not NAMED.fullmatch(name)]:
         parser.error(f"{unknown[0]} is not a contender")
-    if options.loop not in ("plain", "session") and names - {"ddp"}:
-        parser.error("under a trainer, a contender is `ddp` or a rung")
-    if "joint" in names and not options.cluster:
-        parser.error("`joint` needs --cluster")
+    if options.loop in TRAINERS and names - {"ddp"} - TUNED:
+        parser.error("under a trainer, a contender is `ddp`, a rung, `default` or `joint`")
+    if names & TUNED and not options.cluster:
+        parser.error("`default` and `joint` need --cluster")
     if options.tenant:
         Thread(target=be_a_tenant, args=(options,), daemon=True).start()
     rows = []

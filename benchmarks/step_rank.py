@@ -220,7 +220,7 @@ def transformers_loop(model, optimizer, loader, given, end_step):
             end_step(adapted.loss.item())
 
     kind, options, adapted = transformers.Trainer, {}, Adapted()
-    if given:
+    if given is not None:
         import cotune.transformers
 
         kind, options = cotune.transformers.Trainer, {"cotune": given}
@@ -264,7 +264,7 @@ def lightning_loop(model, optimizer, loader, given, end_step):
             end_step(outputs["loss"].item())
 
     kind, options = lightning.Trainer, {}
-    if given:
+    if given is not None:
         import cotune.lightning
 
         kind, options = cotune.lightning.Trainer, {"cotune": given}
@@ -281,6 +281,37 @@ def lightning_loop(model, optimizer, loader, given, end_step):
     ).fit(Module(), loader)
 
 
+def accelerate_loop(model, optimizer, loader, given, end_step):
+    import accelerate
+
+    kind, options = accelerate.Accelerator, {}
+    if given is not None:
+        import cotune.accelerate
+
+        kind, options = cotune.accelerate.Accelerator, {"cotune": given | {"epochs": 1}}
+    accelerator = kind(cpu=True, **options)
+    model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
+    if given is not None:
+        accelerator.resume()
+    for batch in loader:
+        accelerator.backward(loss := model(batch))
+        accelerator.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        optimizer.zero_grad()
+        end_step(loss.item())
+    if given is not None:
+        accelerator.end_training()
+
+
+LOOPS = {
+    "plain": job_loop,
+    "session": session_loop,
+    "transformers": transformers_loop,
+    "lightning": lightning_loop,
+    "accelerate": accelerate_loop,
+}
+
+
 def parts(steps):
     """Means for a step over the lead's measurements, in versions that have them."""
     lines = (
@@ -293,7 +324,8 @@ def parts(steps):
         return {}
     names = "compute_s", "stragglers_s", "pod_s", "coding_s", "spine_s", "update_s"
     rows = [measured[step][12] for step in steps]
-    return dict(zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True))
+    means = zip(names, map(statistics.mean, zip(*rows, strict=True)), strict=True)
+    return dict(means, settings=dict(Counter(str(each[4]) for each in measured)))
 
 
 def bytes_from(hosts):
@@ -362,20 +394,16 @@ def main(
             input()
 
     bits, *landing = contender.split(":")
-    is_pinned = contender[0].isdigit()
-    given = {"pin": (float(bits), 1, *landing)} if is_pinned else {}
-    if contender == "joint":
-        given |= {"tolerance": 0.02, "iid_data": True}  # Or it would not stream.
-    if slow and (is_pinned or contender == "joint"):
+    # None is for a rival.
+    given = {"default": {}, "joint": {"tolerance": 0.02, "iid_data": True}}.get(contender)
+    if contender[0].isdigit():
+        given = {"pin": (float(bits), 1, *landing)}
+    if slow and given is not None:
         given["resize_batches"] = True
-    own_loops = {"plain": job_loop, "session": session_loop}
-    if loop in own_loops and (is_pinned or contender == "joint"):
-        own_loops[loop](model, optimizer, loader, given, end_step)
-    elif loop in own_loops:
+    if given is None and loop in ("plain", "session"):
         stock_loop(model, optimizer, loader, contender, end_step, pods)
     else:
-        trainers = {"transformers": transformers_loop, "lightning": lightning_loop}
-        trainers[loop](model, optimizer, loader, given, end_step)
+        LOOPS[loop](model, optimizer, loader, given, end_step)
     spent = Reading(*np.transpose([np.subtract(ends[step], ends[step - 1]) for step in timed]))
     judges = isinstance(model, GPT) and os.environ["RANK"] == "0"
     return {
