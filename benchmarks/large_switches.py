@@ -6,9 +6,10 @@
 `run` goes on each host, and starts a worker again if it dies. Run it again on a host that has lost
 power. The first host pins the job, so leave that one up. Gradients are large_step.py's noise.
 
-`judge` fails unless every worker ends with one hash of the weights, each kind has run, and the
-history keeps the promises. It also replays some weights in plain PyTorch. Their distance from that,
-over their whole move, may be 1% until the job first streams, and 25% at the end.
+`judge` fails unless every worker ends with one hash of the weights, each kind has run, twins'
+predictions were used, and the history keeps the promises. It also replays some weights in plain
+PyTorch. Their distance from that, over their whole move, may be 1% until the job first streams or
+codes, and 25% at the end.
 """
 
 import argparse
@@ -28,16 +29,26 @@ from step import be_a_tenant
 from xxhash import xxh3_64_intdigest
 
 from cotune.history.check import check
+from cotune.history.events import RoundApplied
 from cotune.history.files import read_history
 from cotune.torch import Job
 
 PINS = {
     "summed": ["--bits", "16"],
+    "coded": ["--bits", "4"],
+    "twinned": ["--bits", "32", "--landing", "twin"],
+    "rested": ["--bits", "32", "--landing", "rest"],
     "mirrored": ["--bits", "32", "--landing", "mirror"],
     "streamed": ["--bits", "0.35", "--landing", "split"],
 }
-# With these, it goes from each kind to each other.
-TURNS = "summed", "mirrored", "summed", "streamed", "mirrored", "streamed", "summed"
+# A launch mirrors only on somebody's word, and twins only while there is none.
+TERMS = {"mirrored": "mirror=true", "twinned": "--reset"}
+# With these, it goes from each kind to each other, but for coded sums.
+TURNS = (
+    *("summed", "twinned", "mirrored", "rested", "summed", "mirrored", "summed", "rested"),
+    *("twinned", "rested", "mirrored", "twinned", "summed", "streamed", "twinned", "streamed"),
+    *("mirrored", "streamed", "rested", "streamed", "summed", "coded", "twinned", "coded"),
+)
 JOB, RATE, PROBED, RESTART_S = "large-switches", 1e-4, 64, 10
 MOST_EXACT_ERROR, MOST_FINAL_ERROR = 0.01, 0.25
 
@@ -60,6 +71,12 @@ class Batched(Model):
         return torch.stack([weight.detach()[0, :PROBED] for weight in self.weights])
 
 
+def kind_of(setting):
+    exact = {"twin": "twinned", "mirror": "mirrored", "rest": "rested"}
+    summed = "coded" if setting.bits < 16 else "summed"
+    return "streamed" if setting.streams else exact.get(setting.landing, summed)
+
+
 def work(options):
     def note(**facts):
         with Path(options.out, f"rank-{rank}.jsonl").open("a") as file:
@@ -69,15 +86,16 @@ def work(options):
     rank, workers = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
     model = Batched(options.millions, 0)
     optimizer = torch.optim.AdamW(model.parameters(), RATE, fused=True)
-    terms = {"mirror": True, "tolerance": 0.02, "iid_data": True, "checkpoint_every": options.every}
+    terms = {"rest": True, "tolerance": 0.02, "iid_data": True, "checkpoint_every": options.every}
     data = torch.utils.data.DataLoader(range(1 << 20), 1)
     job = Job(model, optimizer, data, max_steps=options.turn * len(TURNS), **terms)
     for step in job.steps():
         for batch in step:
+            time.sleep(options.pass_s)
             step.backward(model(batch, workers), count=1)
         if (result := step.commit()).applied:
             probed = None if rank else model.probed().tolist()
-            note(step=result.step, setting=str(result.setting), probed=probed)
+            note(step=result.step, kind=kind_of(result.setting), probed=probed)
     hashes = (xxh3_64_intdigest(weight.detach().numpy()) for weight in model.weights)
     note(hash=sum(hashes), workers=workers, probed=None if rank else model.probed().tolist())
 
@@ -100,9 +118,11 @@ def pin_in_turn(options):
     for turn, kind in enumerate(TURNS):
         while last_step(options) < turn * options.turn - 1:
             time.sleep(0.2)
-        while (answer := cotune(options, "pin", JOB, *PINS[kind])).returncode:
-            print(f"not yet {kind}: {answer.stderr.decode().strip()}", flush=True)
-            time.sleep(3)
+        orders = [("terms", JOB, TERMS[kind])] if kind in TERMS else []
+        for order in *orders, ("pin", JOB, *PINS[kind]):
+            while (answer := cotune(options, *order)).returncode:
+                print(f"not yet {kind}: {answer.stderr.decode().strip()}", flush=True)
+                time.sleep(1)
 
 
 def start(options, place):
@@ -171,15 +191,15 @@ def judge(options):
         move = (plain[step] - plain[0]).norm()
         return float((torch.tensor(note["probed"]) - plain[step]).norm() / move)
 
-    for setting, pairs in groupby(pairwise(steps), lambda pair: pair[1]["setting"]):
+    for kind, pairs in groupby(pairwise(steps), lambda pair: pair[1]["kind"]):
         pairs = list(pairs)
         seconds, (first, last) = [b["at"] - a["at"] for a, b in pairs], (pairs[0][1], pairs[-1][1])
         print(
-            f"steps {first['step']} to {last['step']}, {setting}: {median(seconds):.1f} s a step,"
+            f"steps {first['step']} to {last['step']}, {kind}: {median(seconds):.1f} s a step,"
             f" {max(seconds):.1f} at most; {error(last, last['step']):.2%} from plain PyTorch"
         )
-    first_streamed = min(it["step"] for it in steps if "stream" in it["setting"])
-    exact = [error(it, it["step"]) for it in steps if it["step"] < first_streamed]
+    first_lossy = min(it["step"] for it in steps if it["kind"] in ("streamed", "coded"))
+    exact = [error(it, it["step"]) for it in steps if it["step"] < first_lossy]
     hashes = [its[-1].get("hash") for its in ranks.values()]
     events = sorted(
         (it for at in folders for it in read_history(at / "history")), key=lambda it: it.at
@@ -187,7 +207,10 @@ def judge(options):
     verdict = check(events)
     found = {
         "equal_workers": hashes.count(end["hash"]),
-        "has_mirrored": any("mirror" in it["setting"] for it in steps),
+        "kinds_not_run": sorted(PINS.keys() - {it["kind"] for it in steps}),
+        "predictions_used": sum(
+            len(it.gradients[1:]) for it in events if isinstance(it, RoundApplied)
+        ),
         "exact_error": max(exact),
         "final_error": error(end, steps[-1]["step"]),
         "rounds_compared": verdict.evidence["one-version"],
@@ -195,8 +218,9 @@ def judge(options):
     }
     print(json.dumps(found))
     is_near = max(exact) < MOST_EXACT_ERROR and found["final_error"] < MOST_FINAL_ERROR
-    is_whole = found["equal_workers"] == end["workers"] and found["has_mirrored"]
-    return not (is_near and is_whole and not verdict.violations)
+    is_whole = found["equal_workers"] == end["workers"]
+    has_all = found["predictions_used"] and not found["kinds_not_run"]
+    return not (is_near and is_whole and has_all and not verdict.violations)
 
 
 def main():
@@ -214,6 +238,7 @@ def main():
     add("--pods", type=int, default=2)
     add("--millions", type=float, default=100, help="of values")
     add("--turn", type=int, default=8, help="steps for each pin")
+    add("--pass-s", type=float, default=0, help="of sleep, so that a small model awaits its pins")
     add("--every", type=float, default=3600, help="seconds between checkpoints")
     add("--kill", type=int, nargs=2, action="append", default=[], metavar=("HOST", "AFTER_STEP"))
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")

@@ -15,6 +15,7 @@ from benchmarks.audit.host import Host, in_background
 from benchmarks.audit.plan import (
     CONTROLLERS,
     JOBS,
+    KINDS,
     PATIENCE_S,
     PINS,
     REVOKED,
@@ -45,7 +46,8 @@ class Desk(Host):
         for member in CONTROLLERS:
             in_background(self._read_ledger, member)
         sleep_until(self.plan.start)
-        for thread in [in_background(work) for work in (self._steer, self._copy_out, self._revoke)]:
+        threads = [in_background(work) for work in (self._steer, self._copy_out, self._revoke)]
+        for thread in threads + [in_background(self._switch_kinds, job) for job in KINDS]:
             thread.join()
         self._read_back()
         time.sleep(LAST_READS_S)
@@ -72,17 +74,20 @@ class Desk(Host):
         draw = random.Random(self.plan.seed)
         while now() < self.plan.at(1):
             job = draw.choice(sorted(PINS))
-            (bits, landing), accumulation = draw.choice(PINS[job]), draw.choice([1, 2, 4])
-            pin = "pin", job, "--bits", bits, "--accumulation", accumulation
-            pin += ("--landing", landing) if landing else ()
-            orders = [(pin, job, [bits, accumulation, landing])] * 6 + [
-                (("unpin", job), job, None)
-            ] * 2
+            pin = pin_order(job, *draw.choice(PINS[job]), accumulation=draw.choice([1, 2, 4]))
+            orders = [pin] * 6 + [(("unpin", job), job, None)] * 2
             orders += [(("freeze",), "frozen", True)] + [(("unfreeze",), "frozen", False)] * 3
             words, what, value = draw.choice(orders)
             if self._ask(*words, sets=what, to=value) and words[0] == "pin":
                 time.sleep(PIN_HELD_S)
             self._ask("status")
+
+    def _switch_kinds(self, job: str) -> None:
+        draw = random.Random(f"{job} {self.plan.seed}")
+        while now() < self.plan.at(1):
+            words, _, value = pin_order(job, *draw.choice(KINDS[job]), accumulation=1)
+            self._ask(*words, sets=job, to=value)
+            time.sleep(PIN_HELD_S)
 
     def _revoke(self) -> None:
         sleep_until(self.plan.at(REVOKED_AT))
@@ -135,6 +140,16 @@ class Desk(Host):
         said = {"words": list(map(str, words)), "answer": answer, "error": done.stderr[-2000:]}
         self.note("command", began=began, **said, **facts)
         return answer
+
+
+def pin_order(job: str, bits: float, landing: str, accumulation: int) -> tuple[tuple, str, list]:
+    """The command's words, what it sets, and to what."""
+    words = "pin", job, "--bits", bits, "--accumulation", accumulation
+    return (
+        (*words, *(("--landing", landing) if landing else ())),
+        job,
+        [bits, accumulation, landing],
+    )
 
 
 def decode(value: bytes) -> dict:

@@ -84,6 +84,12 @@ JOBS = (
     JobPlan("twinned", (0, 0, 2, 2), {"pin": (32, 1, "twin")}, outcome="finished"),
     # Large enough for its machine to shard the update, and so too large for this spine.
     JobPlan("sharded", (0, 0, 0), {"mode": "rate-only"}, outcome="finished", ballast=256),
+    JobPlan("rested", (2, 2, 0), {"pin": (32, 1, "rest")}, outcome="finished"),
+    # The tuner enters and leaves twins by itself.
+    JobPlan("plain", (1, 0), {}, outcome="finished"),
+    # A launch either twins or mirrors, so it takes two jobs to go through all kinds of step.
+    JobPlan("restless", (1, 1, 0), {"rest": True}, outcome="finished"),
+    JobPlan("roving", (2, 0), {"rest": True, "mirror": True}, outcome="finished"),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
 STREAMED_LANDINGS = "on-time", "split", "late"
@@ -93,6 +99,11 @@ PINS = {
     "wide": [(bits, "") for bits in (32, 16, 8, 4, 2, 1)],
     "far": [*((bits, "") for bits in (32, 8, 0.5, 0.125)), *STREAMED],
     "varied": [(32, ""), (16, ""), *STREAMED],
+}
+# These are pinned anew every few seconds.
+KINDS = {
+    job: [(32, exact), (32, exact), (32, "rest"), (16, ""), (4, ""), (2, "split")]
+    for job, exact in (("restless", "twin"), ("roving", "mirror"))
 }
 
 

@@ -5,7 +5,7 @@ import math
 from bisect import bisect_left
 from itertools import groupby, pairwise
 
-from benchmarks.audit import streams, work
+from benchmarks.audit import streams, traffic, work
 from benchmarks.audit.plan import (
     CONTROL_INTERVAL_S,
     FLEET_CAP,
@@ -317,7 +317,8 @@ def commands_hold(record: Record):
     """Status shows the last acknowledged order, or a later one whose answer was lost."""
     possible = {"frozen": [False]} | {job: [None] for job in PINS}
     for command in record.of("command"):
-        if what := command.get("sets"):
+        # Other jobs' pins come from other threads, and so in no order with `status`.
+        if (what := command.get("sets")) in possible:
             possible[what] = [command["to"], *([] if command["answer"] else possible[what])]
         elif command["words"] == ["status"] and (fleet := (command["answer"] or {}).get("fleet")):
             pins = {job["name"]: job["pinned"] for job in fleet["jobs"]}
@@ -409,6 +410,7 @@ OF_EACH_JOB = (
     restarts_from_newest,
     checkpoints_can_be_read,
     within_grant,
+    traffic.no_gradient_crosses,
     bad_settings_stay_ruled_out,
     no_harm_by_default,
     pins_are_obeyed,

@@ -76,6 +76,12 @@ class Round:
         return self.got["setting"][2] in STREAMED_LANDINGS
 
     @property
+    def kind(self) -> str:
+        bits, _, landing = self.got["setting"]
+        summed = "coded" if bits < 16 else f"{bits:g} bits"
+        return "streamed" if self.streams else landing or summed
+
+    @property
     def mirrors(self) -> bool:
         return bool(self.sends) and self.counted is not self.sends
 

@@ -5,6 +5,7 @@ import os
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.audit import spoilers
@@ -12,6 +13,7 @@ from benchmarks.audit.plan import BROKEN, CONTROLLERS, HELD, JOBS, NO_VERDICT, P
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
 from benchmarks.audit.record import JobRecord, Record, Round
 from benchmarks.audit.streams import transitions
+from benchmarks.audit.traffic import kinds_on_the_spine
 from benchmarks.audit.work import steps_done_again
 
 BINDING_SHARE = 0.8
@@ -78,6 +80,8 @@ def tally(record: Record) -> dict[str, Counter]:
         ),
         "rounds by job": Counter(job.name for job in jobs for _ in job.rounds),
         "streamed rounds": Counter(job.name for job in jobs for _ in job.streamed_rounds),
+        "stretches": sum(map(kinds_on_the_spine, jobs), Counter()),
+        "switches": sum(map(_switches, jobs), Counter()),
         "pods' distances": sum(map(transitions, jobs), Counter()),
         "steps done again": sum(map(steps_done_again, jobs), Counter()),
         "entries": Counter(entry.kind for job in jobs for entry in job.entries),
@@ -89,6 +93,11 @@ def tally(record: Record) -> dict[str, Counter]:
             for command in record.of("command")
         ),
     }
+
+
+def _switches(job: JobRecord) -> Counter:
+    pairs = pairwise(each.kind for each in job.explained_rounds)
+    return Counter(f"{old} to {new}" for old, new in pairs if old != new)
 
 
 def _participants(job: JobRecord, each: Round) -> str:

@@ -1,8 +1,18 @@
 """Edits of the record, each named after the promise that it breaks. The judge must notice all."""
 
+from bisect import bisect_left
+
 from benchmarks.audit.plan import FLEET_CAP, JOBS
 from benchmarks.audit.record import JobRecord, Record, Round
-from benchmarks.audit.samples import corner_in, corner_of, mean_corner
+from benchmarks.audit.samples import (
+    MICRO_BATCH,
+    SIDE,
+    corner_in,
+    corner_of,
+    digest,
+    gradient_of,
+    mean_corner,
+)
 
 
 def _entries(record: Record, job: str) -> list[dict]:
@@ -84,6 +94,20 @@ def right_sum_twinned(record):
     rounds = _job(record, "twinned").explained_rounds[9:]
     for got in next(it for it in rounds if it.got["setting"][2] == "twin").gots:
         got["sum"] = "other"
+
+
+def right_sum_rested(record):
+    """The pod that computes leaves out the batch of the one that rests."""
+    each = next(it for it in _job(record, "rested").explained_rounds[9:] if it.kind == "rest")
+    for got in each.gots:
+        got["sum"] = digest(gradient_of(each.samples[:-MICRO_BATCH]))
+
+
+def no_gradient_crosses(record):
+    """No prediction is ever used."""
+    times = [each.got["at"] for each in _job(record, "twinned").rounds]
+    for count in record.of("bytes", pod=0):
+        count["sent"]["twinned"] += SIDE**2 * bisect_left(times, count["at"])
 
 
 def one_model_between_steps(record):

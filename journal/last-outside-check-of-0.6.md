@@ -1,0 +1,55 @@
+# The last outside check of 0.6
+
+A model that wrote none of the product listed what is promised, and saw which of it the audit judges. It closed the gaps that mattered most, and then fixed the seeds below, before the code was frozen.
+
+## What is promised, and what judges it
+
+Names in code font are the audit's checks, unless they are benchmarks. Each has spoiled copies of the record that it must catch.
+
+| source | promise | judged by |
+| --- | --- | --- |
+| the project's aims; [promise 1](../docs/promises.md) | one version in each round, or the round is redone | `one_configuration_a_round`, `one_model_between_steps`; at 256 workers, `switches.py` and `large_switches.py` |
+| promise 2 | saved first, and never reverted or skipped | `saved_settings_only`, `no_version_skipped`, `nothing_saved_is_lost` |
+| promise 3 | delayed, never guessed; one side of a partition counts | `trains_on_without_controller`, `one_side_goes_on` |
+| promise 4 | never behind an acknowledged checkpoint; a signal saves the last step | `restarts_from_newest`, `checkpoints_can_be_read`, `no_step_done_again` |
+| promise 5 | within the grant, and grants within the cap | `within_grant`, `within_fleet_cap`, by the kernel's counts |
+| promise 6 | no setting that can hurt without a word or evidence | `no_harm_by_default`. Its limits on loss and time are measured elsewhere |
+| the project's aims | a failover keeps what was learned | `bad_settings_stay_ruled_out`, for settings that diverged only |
+| the project's aims | controllers do not herd | nothing here |
+| [the contract](../docs/contract.md) | exact sums, each sample once, all workers alike, and `state` kept | `right_sum`, `left_out_values_arrive`, `each_sample_once`, `rank_state_is_exact`, `every_job_finishes` |
+| [twins, mirroring](../docs/mirroring.md) and [rest](../docs/workers.md#pods-that-rest) | an exact step with no gradient on the spine; a wrong prediction is never used | `right_sum`, with twins that err on purpose; `pods_repeat_the_batch`; `no_gradient_crosses` |
+| [streaming](../docs/streaming.md) | one agreed model; no work dropped; the average follows | `pods_count_each_sample_once`, `pods_stay_close`, `pods_keep_their_work`, `averages_follow` |
+| [the store](../docs/store.md) and [the cluster](../docs/cluster.md#losing-nodes) | all may lose power, and one at a time its disk | promises 2 and 4 under wipes, old disks, full disks and power cuts; `nodes_stay_up` |
+| [the runbook](../docs/runbook.md) | orders hold; a revoked ticket stops | `commands_hold`, `pins_are_obeyed`, `revoked_ticket_stops` |
+
+The audit trains one linear model under plain SGD, through `Job`, on up to four workers. So it does not judge an optimizer's state, random numbers, loader processes, what a twin may touch, the trainers, FSDP2, resizing, backups or upgrades.
+It excuses an unacknowledged step whose holders all lost power, and so does not answer for stashes. `large_switches.py` adds AdamW, and `cotune terms`.
+
+## The gaps that were closed
+
+| gap | change |
+| --- | --- |
+| No job rested | `rested` is pinned to, and a spoiler leaves out the resting pod's batch |
+| The tuned jobs forbade twins, all but one that needs all of its ranks | `plain` has no option that bears on its steps |
+| No job went into or out of twins, mirroring or rest by order | `restless` and `roving` are pinned anew every 5 s, among all kinds |
+| Right sums do not show that a prediction was used, or a sum packed | `no_gradient_crosses` reads the kernel's counts, and the report counts silent and packed stretches of ten rounds |
+| `large_switches.py` knew three kinds | It also twins, rests and codes, and fails unless predictions were used |
+
+No existing check, limit or fault was changed. But 21 jobs now share the cap and the faults that 17 did.
+
+## The questions for separate machines
+
+1. **Do acknowledged checkpoints and the ledger survive real power cuts, under every kind of step?** A killed process keeps its page cache, so one machine cannot tell. The audit's last such run was of 0.5.0. It has ten hosts, so ten small machines are the fewest that serve.
+2. **Does one job of 256 real workers go through all kinds, twins included, under faults, and end with equal weights?** The last such run had no twins or rest. With twins it has 512 PyTorch processes, which one machine of 32 cores and 125 GiB cannot hold.
+
+## The runs, as fixed beforehand
+
+Each is made once, on the frozen code.
+
+| run | seed | faults |
+| --- | --- | --- |
+| the audit on ten machines, 300 s | 6951 | its own. Power is cut for 3 s to one controller at 53 s, all stores at 88 s, all controllers at 108 s, one pod at 128 s, all nine at 218 s, and all stores at 280 s. Clocks begin up to three days apart |
+| the audit on one machine, 300 s | 6952 | its own |
+| `switches.py` at 256 workers: as it is, with `--twins`, and with `--mirrors` | its own | 1,000 switches and 10 failovers each |
+| `large_switches.py --workers 16 --millions 4 --turn 8 --pass-s 0.5 --every 20 --kill 11 108`, on 16 machines | none | one machine loses power after step 13, one is paused for 15 s after step 37, a host of the controller and the store loses power after step 53, and a machine of rank 0's pod after step 77 |
+| the explorer, 400 schedules in each of 12 modes | from 6950000, and 1000 later for each mode | its own |
