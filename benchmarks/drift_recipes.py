@@ -339,6 +339,10 @@ OFFSET_DICTIONARY = replace(
 )
 HOT_DEMAND = replace(DEMAND, name="hot-demand", learning_rate=0.05, batch_size=512)
 LONG_SURROGATE = replace(SURROGATE, name="long-surrogate", learning_rate=0.02, budget=800)
+# This still breaks it.
+SOFT_LABELS_HOTTER = replace(
+    SOFT_LABELS_LONG, name="soft-labels-hotter", learning_rate=0.05, budget=500
+)
 
 if __name__ == "__main__":
     print(*(f"drift_recipes:{name}" for name, it in globals().items() if isinstance(it, Workload)))

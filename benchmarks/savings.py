@@ -7,7 +7,8 @@ A job is tuned (live, with tolerance=0.02); run in observe mode, which a claim a
 with each option that `explain` advised. Other jobs stay as they were. Times are from step 1.
 
 Advice names a setting, and is given only if that is forecast to save a quarter of the time. The run
-that follows it must take that kind of step and save that much, or this exits with 1.
+that follows it must take that kind of step and save that much, or this exits with 1. So it does if
+the least that was claimed or forecast is more than the run saved.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -87,8 +88,8 @@ def train(name, options):
         step.commit()
 
 
-def launch(admit, job, name, options):
-    variables = no_harm.ENVIRONMENT | admit(job) | {"OMP_NUM_THREADS": "1", "WORLD_SIZE": "2"}
+def launch(variables, name, options):
+    variables = no_harm.ENVIRONMENT | variables | {"OMP_NUM_THREADS": "1", "WORLD_SIZE": "2"}
     command = [sys.executable, __file__, "--rank", json.dumps(options), name]
     ranks = [
         subprocess.Popen(command, env=variables | {"RANK": rank, "COTUNE_POD": rank})
@@ -107,9 +108,9 @@ def live(name):
     def run(options):
         """The job's accounts, in a cluster of its own so that no run learns from another."""
         word = {} if "extra_training" in options else {"tolerance": 0.02}
-        with TemporaryDirectory() as history:
+        with TemporaryDirectory() as history, TemporaryDirectory() as stash:
             with no_harm.cluster(gradient_bytes / CROSSING_S, Path(history)) as admit:
-                launch(admit, "job", name, word | options)
+                launch(admit("job") | {"COTUNE_STASH": stash}, name, word | options)
             events = read_history(Path(history))
         return [event.account for event in events if isinstance(event, JobAccounted)]
 
@@ -153,8 +154,7 @@ def main():
             f"{kind}: {len(rows) - below - above} of {len(rows)} in range, {below} below it and "
             f"{above} above. The median range is {width:.2f} times the truth wide."
         )
-    advised = by_kind["percent advised"] + by_kind["reports advised"]
-    return int(any(truth < least for truth, least, _ in advised))
+    return int(any(truth < least for rows in by_kind.values() for truth, least, _ in rows))
 
 
 if __name__ == "__main__":

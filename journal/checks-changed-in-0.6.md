@@ -246,7 +246,7 @@ It then labelled them all with the copy's step, and a relaunch gave rank 1 the `
 
 ## After the first full run with twins
 
-These have had no second reader.
+Their [second reading](#a-second-reading-of-those) follows.
 
 | check | change |
 | --- | --- |
@@ -254,3 +254,40 @@ These have had no second reader.
 | the walk-through's claimed saving | **Weaker than as first written.** It compared two jobs' wall times, and under load the least claim was 12.17 s for a measured 11.97. It now asks that each job is quicker than the plain one, and claims less than that one's time. `benchmarks/savings.py` judges the claims |
 | `curves.json` | The streamed curve follows the threshold of outliers, from 3 to 2.5. With 3, the old one still holds |
 | the audit's `averages_follow` | Unchanged. It failed at seed 6603 on an average that began a rounding away from the weights, and the product was fixed |
+
+## A second reading of those
+
+A model that wrote none of them read these, and ran each against a build with the fault put back. Its own repairs have had no further reader.
+
+| check | verdict |
+| --- | --- |
+| `both_sides_let_in` | As strict, with the directed test. That build proves the judge, and each defence is also caught alone: the workers' by `test_two_sides_are_caught_among_three_workers_too`, the controller's wait by `test_ways_out`, and its second witness by seed 2211 and a new story |
+| `curves.json` | As strict. With the threshold at 3, today's code gives the old curves |
+| `begin_average` | Right, but only a run of the audit could see the fault. A new test compares the first two steps to the bit, and fails without the fix |
+| a wrapped `SIGCHLD` handler | The assertion is unchanged, and the bug is listed. But the mark was not strict and took any error, so neither a cure nor a crash would have shown. The bug has since been fixed, and the mark is gone |
+| the walk-through's claimed saving | **It was too weak.** A claim of 1.7 times the truth passed, and so does none at all. [Below](#the-claimed-savings) is what replaces it |
+| the table's `twin` cells with `state` | Both recipes read their rank's own state, so misses are all that they can show. They must now meet one, where any prediction had counted, and one is in the suite. No test had a right prediction under `state`, so `test_twins` now has a generator there that may never miss |
+| seed 123 | **It does pass by luck.** With each delay longer by up to 1%, eight runs took 424 to 715 s, and two passed the 600. The seed and its limit stay. What a new lead must learn anew of a crawling worker is now a known bug, with a story of its own |
+| `test_jobs_that_restart_together` | It is deterministic: two hash seeds gave the same events. Its one failure was of another build, and recurs there. A job met its target at 201.5 s, and two jobs moved at 202.0 s. The controller still counted 20 jobs, and the judge 19. Any change to the planner can bring that back. The test is unchanged |
+
+### The claimed savings
+
+Load moves both the claim and the difference of two wall times, so no live test can hold one to the other. In the simulator the page's two jobs now have the first inequality, and more: the least claim is over half of the truth, the most is above it, and the estimate is within 15% below it.
+They claim at least 194 and 325 s, and save 269 and 397. A least claim that is a quarter too high fails. At twelve steps neither claims anything, so the simulated jobs take the page's 256.
+The live test now bounds the claim by what the plain job's bytes take under the cap, and checks the twinned job's saved bytes too.
+
+`benchmarks/savings.py` did not judge the claims, as was said above. It only printed them, and it passed if no advice was given. It now exits with 1 for any least claim that is above the truth. These are its first runs since advice lost its range, one each, on one or two cores:
+
+| | claimed, in seconds | saved | advice |
+| --- | --- | --- | --- |
+| simulated, `small.toml` | 384 to 1,960; **535** to 2,271; 223 to 2,136 | 549; **532**; 1,217 | |
+| live training, `student` | 211 to 295 | 231 | none |
+| live training, `clicks` | none | 111 | **`min_bits=0.9` saved 6%,** where it is given for a quarter. It named a sum, and the job streamed |
+
+So **it fails** on two of the three. Every forecast held.
+
+### Open bugs that had no test
+
+Five now have one, in `test_open_bugs.py` and `test_open_harm.py`. The search for a short recipe that misses its tolerance found [a worse one](steep-losses.md#a-hotter-recipe).
+Three that were tried or read have none. Two happened once, for no known cause. The save that began behind a lone pod was seed 14019 with `--mirrors --outages --rests`. Since a pod must meet its owner's larger quorum, that seed's pod no longer trains alone, which hides the fault and is no cure.
+Twelve disturbed runs of that seed at the usual quorum, and 108 directed stories, did not bring it back. Two and five of those left a signal's step only in a stash, which is listed.

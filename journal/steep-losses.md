@@ -62,6 +62,11 @@ At those seeds on four pods, `surrogate` ended at 0.9, `high-rate` at 1.0, `stud
 With `min_bits=0.0625`, `lm-hot` has 1.5 over 16 seeds, whose worst is 4.7. Three fifths of the spread's budget gained it 0.5 for a fifth more bits, which was within its noise, and was not taken.
 `catalogue` has 1.1 over 28 seeds on two pods, whose worst is 6.4. Its earlier 2.3 was probably the seeds'. Those means span the last versions of the rule.
 
+## A hotter recipe
+
+`soft-labels-hotter` was the worst of about ten that were tried later for a short test. It has a rate of 0.05 and 500 steps. On four pods it ended **11% high** at seeds 0 to 5, from 2.4 to 30, and 5.4 ± 1.5 at seeds 3000 to 3005. Exact runs on two and four pods agree to 1e-5.
+The three worst of the latter streamed for only 37 steps, at 7 bits, and then summed. So their harm came in those steps, or in leaving them. That is not traced.
+
 ## The cost
 
 A script that gives no count of its items, and whose samples' losses are each a mean over many, looks like one with a constant. It buys more bits, or steps exactly. No such script was timed.

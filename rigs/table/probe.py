@@ -138,8 +138,9 @@ class Probe:
 
         def check(*given):
             miss = stock(*given)
-            # No twin has another rank's `state`, so such a recipe is to train right through misses.
-            self.note(**{"miss": miss} if miss and not self.recipe.state else {"replica": True})
+            # No twin has another rank's `state`, so a recipe that reads its own must meet a miss.
+            is_due = bool(miss) == bool(self.recipe.state)
+            self.note(**{"replica": True} if is_due else {"miss": miss})
             return miss
 
         Twinning._check = check

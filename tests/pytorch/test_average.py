@@ -213,6 +213,10 @@ def test_what_the_script_writes_is_kept(resumes, setting):
     np.testing.assert_allclose(trained(job, 1)[0].bias.detach(), 5, atol=0.01)
 
 
+def test_an_average_begins_at_the_very_weights_of_its_first_two_steps():
+    assert (path(job_of(), 2) == path(job_of(average_weights=False), 2)).all()
+
+
 @pytest.mark.parametrize("settles", [False, True])
 def test_a_job_that_meets_its_target_in_its_first_step_ends_with_that_model(settles):
     (judged,) = path(job := job_of(), 1)

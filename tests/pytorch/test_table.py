@@ -27,6 +27,7 @@ def test_it_ends_as_under_the_stock_library(issue_ticket, tmp_path, cell):
         Cell("BoundsNorms", "session", "mirror", 1),
         Cell("NormalisesTwice", "accelerate", "mirror", 3),
         Cell("JittersInProcess", "job", "twin", 1),
+        Cell("DriftsByRank", "session", "twin", 1),
     ],
     ids=str,
 )

@@ -203,6 +203,15 @@ class HasAnUnknownGenerator(Script):
         return vars(self).setdefault("own", random.Random(self.rank)).random()
 
 
+class NamesItsGenerator(Script):
+    def factor(self, number, step):
+        return self.own.random()
+
+    def run(self, **options):
+        self.own = random.Random(self.rank)
+        super().run(state={"own": self.own}, **options)
+
+
 class Strides(Script):
     def make_loader(self):
         return strided()

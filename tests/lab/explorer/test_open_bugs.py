@@ -1,4 +1,4 @@
-"""Each of these has a line in the README."""
+"""Each of these has a line in docs/known-bugs.md."""
 
 import asyncio
 
@@ -9,8 +9,12 @@ from cotune.core.configuration import Setting
 from cotune.history.events import Regrouped, StepMeasured
 from rigs.explorer.cluster import Restless, Store, Uplink
 from rigs.explorer.network import CONTROLLER
+from rigs.explorer.schedule import Faults, judge
+from rigs.toy import JOB
+from tests.lab.explorer.test_mirrors import mirroring  # noqa: F401
+from tests.lab.explorer.test_rest import resting  # noqa: F401
 from tests.lab.explorer.test_stories import calm, cut_off, finish, kill_all, no_trials  # noqa: F401
-from tests.lab.explorer.test_ways_out import unsaved, when
+from tests.lab.explorer.test_ways_out import given_up, unsaved, when
 
 
 def fails(reason):
@@ -72,3 +76,49 @@ def test_a_restore_ends_though_faults_come_faster_than_one_shard(monkeypatch):
     finish(world)
     if not any(10 < each.at < 60 for each in world.of(StepMeasured)):
         pytest.fail("each download began anew")
+
+
+@fails("no other rank has its part of the step, and it has no snapshot")
+def test_a_signal_costs_no_step_though_a_rank_with_state_is_busy_for_the_whole_grace():
+    world = unsaved(steps=40)
+    world.has_rank_state, world.repeats_evaluations, world.marks_steps = True, False, False
+    world.at(3, world.evaluations.update, {3: 80})
+    world.at(5, Faults(world).pre_empt_all)
+    finish(world)
+    if given_up(world):
+        pytest.fail("the job went back")
+
+
+@pytest.mark.parametrize(
+    "resets",
+    [False, pytest.param(True, marks=fails("a firewall's reset looks like the lead's exit"))],
+)
+def test_pods_that_rest_await_one_that_a_firewall_has_cut_off(resting, resets):  # noqa: F811
+    world = resting([0, 0, 1, 1], steps=200)
+    world.checkpoint_every = 600
+
+    def reject():
+        [lead] = world.cluster.uplinks
+        if resets:
+            leader = world.cluster.leader
+            leader.controller.hung_up(leader._now(), JOB, lead._last_report)
+        world.network.cut(blocks := world.link_of(0), rejects=True)
+        world.at(30, world.network.heal, blocks)
+
+    world.at(5, reject)
+    assert world.run() and all(worker.returned for worker in world.ranks.values())
+    if given_up(world):
+        pytest.fail("its steps were done again")
+    assert judge(world) == []
+
+
+@fails("only the lost lead knew how slow it is")
+def test_a_worker_that_was_found_to_crawl_holds_up_no_step_of_the_next_lead(mirroring):  # noqa: F811
+    world = mirroring([0, 0, 1, 1], steps=300)
+    world.slowness = {3: 8}
+    world.at(15, world.kill, 0, 1)
+    finish(world)
+    slow = [it.at for it in world.of(StepMeasured) if it.measurement.step_s > 8 * world.step_s]
+    assert slow and not any(10 < at < 15 for at in slow)
+    if sum(at > 15 for at in slow) > 2:
+        pytest.fail("it was found out anew")
