@@ -65,7 +65,8 @@ With `min_bits=0.0625`, `lm-hot` has 1.5 over 16 seeds, whose worst is 4.7. Thre
 ## A hotter recipe
 
 `soft-labels-hotter` was the worst of about ten that were tried later for a short test. It has a rate of 0.05 and 500 steps. On four pods it ended **11% high** at seeds 0 to 5, from 2.4 to 30, and 5.4 ± 1.5 at seeds 3000 to 3005. Exact runs on two and four pods agree to 1e-5.
-The three worst of the latter streamed for only 37 steps, at 7 bits, and then summed. So their harm came in those steps, or in leaving them. That is not traced.
+The three worst of the latter streamed for only 37 steps, at 7 bits, and then summed. In one, the loss fell from 26.5 to 22.5 thousandths over the 50 steps that held those, where exact training reached 17.9. Why is not traced.
+One run says little, as disturbing the weights once by 1% moved an exact run's end by 5%. But all twelve ended high.
 
 ## The cost
 
