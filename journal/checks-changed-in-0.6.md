@@ -272,7 +272,8 @@ A model that wrote none of them read these, and ran each against a build with th
 
 ### The claimed savings
 
-Load moves both the claim and the difference of two wall times, so no live test can hold one to the other. In the simulator the page's two jobs now have the first inequality, and more: the least claim is over half of the truth, the most is above it, and the estimate is within 15% below it.
+That failure was not only the load's. In two more live runs of twelve steps, the packed job claimed at least 10.85 and 11.95 s, and saved 11.93 and 12.02. Its estimates were 16 and 23% too high, for no known cause, which uses up the range's whole margin. The twinned job claimed nothing.
+Load moves both sides, so no live test can hold one to the other. In the simulator the page's two jobs now have the first inequality, and more: the least claim is over half of the truth, the most is above it, and the estimate is within 15% below it.
 They claim at least 194 and 325 s, and save 269 and 397. A least claim that is a quarter too high fails. At twelve steps neither claims anything, so the simulated jobs take the page's 256.
 The live test now bounds the claim by what the plain job's bytes take under the cap, and checks the twinned job's saved bytes too.
 
