@@ -448,3 +448,15 @@ def test_so_it_is_to_rounding_on_other_pods(tmp_path, workers, pod_size):
         for (summed, saw, _), (twinned, seen, steps) in zip(*runs, strict=True):
             np.testing.assert_allclose(twinned, summed, atol=1e-5)
             assert seen == saw and {*steps[:-1]} == {True}
+
+
+@pytest.mark.parametrize(
+    ("threads", "launchers_cores", "passes"), [(2, 8, 1), (2, 32, 4), (1, 8, 8)]
+)
+def test_workers_that_share_their_cores_leave_no_threads_to_spin(
+    monkeypatch, threads, launchers_cores, passes
+):
+    monkeypatch.setenv("LOCAL_WORLD_SIZE", "4")
+    monkeypatch.setattr(torch, "get_num_threads", lambda: threads)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda it: {*range(launchers_cores if it else 8)})
+    assert room.passes_at_once() == passes

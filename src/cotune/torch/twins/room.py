@@ -38,7 +38,11 @@ def has_memory_for(twins: int) -> bool:
 
 def passes_at_once() -> int:
     """More would be slower than in turns, as their threads spin while they wait for each other."""
-    return max(1, len(os.sched_getaffinity(0)) // torch.get_num_threads())
+    cores, threads = os.sched_getaffinity(0), torch.get_num_threads()
+    with suppress(OSError, ValueError, KeyError):
+        if threads > 1 and cores == os.sched_getaffinity(os.getppid()):  # No worker is pinned.
+            threads *= max(1, int(os.environ["LOCAL_WORLD_SIZE"]))
+    return max(1, len(cores) // threads)
 
 
 def _limits() -> Iterator[tuple[int, int]]:
