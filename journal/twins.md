@@ -97,13 +97,42 @@ mostly passes over the model's 7.7 MB: 1.6 to publish the weights, 1.9 for the c
 Those first two were the same copy, so one now serves both, which a twin cannot write to. That took the second from 2.4 ms to 0.4 on a busier machine (one run each).
 
 With several threads it is worse. Two unpinned workers of two threads on four cores took 175 to 199 ms a step, and 100 with `mirror=True`. Each counts all four cores as its own, so their threads
-spin against each other. With `OMP_WAIT_POLICY=passive` it was 116 to 120. That is not fixed.
+spin against each other. With `OMP_WAIT_POLICY=passive` it was 116 to 120. Such workers now count only their share of the cores, and so take turns with their twins.
+That was timed only on three cores, with each way forced: 250, 202 and 193 ms in turns, against 317, 296 and 271 at once.
 
 The headline fleet, with the unseen models at seed 67 on 32 quiet cores, took 39.8 and 39.6 s with no option (live training). Every step was twinned, and the worst loss was 1.001 of DDP's.
 That is 1.73 times its compute, which was measured once at 23 s. Other machines gave 17 to 21 s, so the ratio flatters. It is **1.29 times one pod's time,** where the aim is 1.10. What stands in the way is that
-48 processes share 32 cores: a step's compute took 58 ms, its update 9, and all waiting 12. A lower priority for twins gained 1 to 10% on three cores, in two runs, and was not timed on the fleet.
+48 processes share 32 cores: a step's compute took 58 ms, its update 9, and all waiting 12.
 
 The manual's first job, on a link of 10 Mb/s, took 31 s with no option, where it had taken 136 s (one run each).
+
+## Where the processor's time goes
+
+These are the six unseen models, each pinned to twins on pods of 1+1, with its four processes on three cores of a busy machine (live training, one run of 100 steps each). Figures are mean milliseconds a step.
+
+| | `ssm-audio` | `ctc-speech` | `point-clouds` | `next-item` | `vae-strokes` | `flow-policy` |
+| --- | --- | --- | --- | --- | --- | --- |
+| megabytes of weights | 1.3 | 1.3 | 1.9 | 3.3 | 5.1 | 7.7 |
+| a worker's loading and pass | 28.2 | 31.6 | 19.0 | 28.2 | 25.6 | 27.0 |
+| publishing the weights, and ordering the twin | 0.7 | 0.9 | 0.9 | 1.1 | 1.5 | 2.1 |
+| hashing two gradients, and adding them | 0.8 | 0.8 | 1.1 | 1.9 | 2.7 | 4.0 |
+| hashing the weights twice | 0.5 | 0.5 | 0.6 | 1.0 | 1.4 | 2.1 |
+| the rest: the update, the round and Python | 9.2 | 9.8 | 9.2 | 11.0 | 10.8 | 13.7 |
+| all of its twin | 31.0 | 33.6 | 21.3 | 31.3 | 27.5 | 29.8 |
+| the limit: four loads and passes on three cores | 38 | 42 | 25 | 38 | 34 | 36 |
+| all four processes' time, over three cores | 47 | 51 | 35 | 50 | 46 | 52 |
+| **the step** | 65 | 65 | 47 | 66 | 62 | 65 |
+
+So a step takes 1.5 to 1.9 times the limit. **What stands in the way** is that the passes are 69 to 82% of the processor's time, and that the rest has no large part. In a sampling profile of `vae-strokes`, the largest were the optimizer
+at 2.7 ms, the checked sum at 2.2, publishing at 1.6 and the copy of the kept sum at 1.3. A summed worker took as much time as a twinned one: 43.7 ms against 43.5.
+A lone job also leaves a fifth to a quarter of these cores idle, as only its workers run between passes. A fleet's other jobs can use that.
+
+| tried | result |
+| --- | --- |
+| a twin's niceness 5 higher | Kept. `flow-policy` took 72, 67, 69 and 73 ms, against 76, 79, 70 and 78. `vae-strokes` took 60, 62 and 64, against 65, 63 and 65. Beside two busy loops the first took 144, 102 and 140, against 132, 138 and 132. |
+| `SCHED_IDLE` for twins | Worse: `vae-strokes` took 67, 65 and 66 ms. |
+| `SCHED_BATCH` with slices of 10 ms | No gain: 63, 64 and 67 ms. |
+| keeping twins over an epoch's end | Not built. An epoch's first step took 174 and 179 ms for the usual 75, of which 31 went to the fork. That is 1.4 steps an epoch, and a stale twin costs more. |
 
 ## Why `mirror=True` stays under the trainers
 

@@ -81,6 +81,10 @@ class Copy:
         self._reaper.join()
         return os.waitstatus_to_exitcode(self._status)
 
+    def lower_priority(self, by: int) -> None:
+        with suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, self._pid, os.getpriority(os.PRIO_PROCESS, 0) + by)
+
     def kill(self) -> None:
         if self._reaper.is_alive():
             with suppress(ProcessLookupError):

@@ -22,6 +22,8 @@ from cotune.torch.tensors.memory import address
 _MESSAGE_S = 1.0
 # As in PyTorch's own memory, since a kernel's rounding may depend on it.
 _ALIGNMENT = 64
+# A worker has more to do in a step, so it goes first on a shared core. See journal/twins.md.
+_NICENESS = 5
 
 
 class Weights:
@@ -65,9 +67,10 @@ class Process:
         self.is_copy = not self._copy
         self._socket, other = (copys, workers) if self.is_copy else (workers, copys)
         other.close()
-        if self.is_copy:  # It may make no call that is only for sockets.
+        if not self._copy:  # It may make no call that is only for sockets.
             self._reader, self._writer = (open(os.dup(copys.fileno()), it) for it in ("rb", "wb"))  # noqa: SIM115
             return
+        self._copy.lower_priority(_NICENESS)
         self._socket.settimeout(_MESSAGE_S)
         self._reader = self._socket.makefile("rb")
 
