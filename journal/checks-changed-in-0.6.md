@@ -283,9 +283,10 @@ The live test now bounds the claim by what the plain job's bytes take under the 
 | --- | --- | --- | --- |
 | simulated, `small.toml` | 384 to 1,960; **535** to 2,271; 223 to 2,136 | 549; **532**; 1,217 | |
 | live training, `student` | 211 to 295 | 231 | none |
+| live training, `vit` | none | 221 | none |
 | live training, `clicks` | none | 111 | **`min_bits=0.9` saved 6%,** where it is given for a quarter. It named a sum, and the job streamed |
 
-So **it fails** on two of the three. Every forecast held.
+So **it fails** on two of the four, and two jobs that saved much claimed nothing. Every forecast held.
 
 ### Open bugs that had no test
 
