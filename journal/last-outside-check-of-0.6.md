@@ -41,6 +41,7 @@ No existing check, limit or fault was changed. But 21 jobs now share the cap and
 
 1. **Do acknowledged checkpoints and the ledger survive real power cuts, under every kind of step?** A killed process keeps its page cache, so one machine cannot tell. The audit's last such run was of 0.5.0. It has ten hosts, so ten small machines are the fewest that serve.
 2. **Does one job of 256 real workers go through all kinds, twins included, under faults, and end with equal weights?** The last such run had no twins or rest. With twins it has 512 PyTorch processes, which one machine of 32 cores and 125 GiB cannot hold.
+3. **Does any of 1,000 switches mix a round at 256 workers?** That needs only one machine, but more cores than were free: on three, the workers did not even gather.
 
 ## The runs, as fixed beforehand
 
@@ -50,6 +51,20 @@ Each is made once, on the frozen code.
 | --- | --- | --- |
 | the audit on ten machines, 300 s | 6951 | its own. Power is cut for 3 s to one controller at 53 s, all stores at 88 s, all controllers at 108 s, one pod at 128 s, all nine at 218 s, and all stores at 280 s. Clocks begin up to three days apart |
 | the audit on one machine, 300 s | 6952 | its own |
-| `switches.py` at 256 workers: as it is, with `--twins`, and with `--mirrors` | its own | 1,000 switches and 10 failovers each |
+| `switches.py` at 256 workers, on one machine of 16 cores: as it is, with `--twins`, and with `--mirrors` | its own | 1,000 switches and 10 failovers; then 300 and 3 each |
 | `large_switches.py --workers 16 --millions 4 --turn 8 --pass-s 0.5 --every 20 --kill 11 108`, on 16 machines | none | one machine loses power after step 13, one is paused for 15 s after step 37, a host of the controller and the store loses power after step 53, and a machine of rank 0's pod after step 77 |
 | the explorer, 400 schedules in each of 12 modes | from 6950000, and 1000 later for each mode | its own |
+
+## Rehearsals
+
+These came before the freeze, on three cores of a busy machine. Their power cuts were only kills.
+
+| run | result |
+| --- | --- |
+| the audit with five jobs, seed 6901 | No verdict, as most spoilers need the other jobs. No breach in 418 rounds |
+| with three jobs and a third of the faults, seed 6902 | **One breach** in 3,025 rounds, of `no_version_skipped`. `restless` then had a `tolerance`, which came to forbid a pending streamed version, and that ran for one empty round. Promise 2 allows this, and the judge [has no excuse for it](tracing-the-audit.md). We gave it none, and took the `tolerance` from the two new jobs, whose pins need none |
+| with four jobs and a third of the faults, seed 6903 | No verdict. No breach in 4,010 rounds and 48 changes of kind |
+| `large_switches.py` with four workers | Passed, 16% from plain PyTorch at the end |
+| `switches.py` at 256 workers, three times | **Two never began a step** in the 90 s that it allows, and nor did one of 0.5.1. With 85 workers on a core and a control interval of 50 ms, their connections timed out and were tried again. The third took 150 s to gather, and then made 40 switches cleanly |
+
+Most of that 16% came just after the pods went back to one model. The next exact step was 40% off plain PyTorch's, and that fell by a tenth in each step. That fits the design: every pod then takes one pod's optimizer, whose first moment lacks the others' last gradients. The manual does not say so.
