@@ -121,15 +121,20 @@ def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
     assert summed >= job.gradient_bytes and not mirrored
 
 
-@pytest.mark.parametrize("slowdown", [1.1, 2.0])
-def test_twinned_steps_tell_how_far_twins_slow_a_job_and_what_its_own_passes_take(slowdown):
+@pytest.mark.parametrize(
+    ("slowdown", "queued_s", "passes_s"),
+    [(1.1, 0.0, 0.3), (2.0, 0.0, 0.3), (1.1, 0.1, 0.2), (1.1, 0.29, 0.15)],
+)
+def test_twinned_steps_tell_how_far_twins_slow_a_job_and_what_its_own_passes_take(
+    slowdown, queued_s, passes_s
+):
     timing, job, parts = Timing(), spec(), Parts(0.3 * slowdown, 0.0, 0.0, 0.0, 0.0, 0.01)
     for step in range(1, 5):
-        times = 0.3 * slowdown + 0.01, 0.3, 0.0
-        measured = Measurement("job", 1, step, 1, TWINNED, *times, (), Signals(1.0))
+        times, signals = (0.3 * slowdown + 0.01, 0.3, 0.0), Signals(1.0, queued_s=queued_s)
+        measured = Measurement("job", 1, step, 1, TWINNED, *times, (), signals)
         timing.observe(replace(measured, parts=parts), job)
     own_s = timing.predict(Grid([PLAIN, TWINNED]), job).own_s
-    assert own_s == pytest.approx([0.31, 0.3 * slowdown + 0.01])
+    assert own_s == pytest.approx([passes_s + 0.01, 0.3 * slowdown + 0.01])
 
 
 @pytest.mark.parametrize(

@@ -67,6 +67,8 @@ class Signals(Struct, frozen=True, array_like=True):
     bought_bits: float = 0.0
     # Of those, the bits that it should go on needing, at any streamed setting.
     needed_bits: float = 0.0
+    # How long the lead's script waited for a core in a twinned step.
+    queued_s: float = 0.0
 
 
 class Parts(Struct, frozen=True, array_like=True):

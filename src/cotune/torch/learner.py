@@ -35,6 +35,7 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
+from cotune.torch.twins import room
 from cotune.torch.update.caution import (
     churn_share,
     noise_share,
@@ -143,6 +144,8 @@ class Learner(Generic[Batch]):
     # Of the weights as a summed step's commit began, if they were hashed then.
     voted_digest: int = 0
     _step_is_open: bool = False
+    # As a twinned step began.
+    _queued_s: float = 0.0
     # Something was not finite in the step before.
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
@@ -305,6 +308,7 @@ class Learner(Generic[Batch]):
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open, self.voted_digest = True, 0
+        self._queued_s = room.queued_s() if assignment.twinned and not self.is_twin else 0.0
         self.heard = self.heard if self.is_twin else {}
         return sum(
             assignment.quota(it, accumulation) + extra for it in assignment.places(self.rank)
@@ -612,6 +616,7 @@ class Learner(Generic[Batch]):
             cleared_pods=None if is_cleared is None else is_cleared * len(set(self._pods)),
             bought_bits=self.bought_bits,
             needed_bits=self.bought_bits and self.state.progress.drift.needed_bits,
+            queued_s=max(room.queued_s() - self._queued_s, 0.0) if self.assignment.twinned else 0.0,
         )
 
     def _ends_sound(self, result: StepResult, tally: Tally) -> bool:

@@ -134,7 +134,7 @@ def _is_setting(setting: Setting) -> bool:
 
 def _is_plausible(m: Measurement) -> bool:
     amounts = [m.generation, m.step, m.version, m.attempts, m.step_s, m.compute_s, m.codec_s]
-    amounts += abs(m.clock or 0.0), abs(m.since_s or 0.0), m.paused_s
+    amounts += abs(m.clock or 0.0), abs(m.since_s or 0.0), m.paused_s, m.signals.queued_s
     amounts += m.signals.sent_bits or 0.0, m.signals.bought_bits, m.signals.needed_bits
     amounts += astuple(m.parts) if m.parts else ()
     for transfer in m.transfers:

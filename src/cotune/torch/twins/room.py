@@ -45,6 +45,13 @@ def passes_at_once() -> int:
     return max(1, len(cores) // threads)
 
 
+def queued_s() -> float:
+    """How long this thread has waited for a core so far, if the kernel counts that."""
+    with suppress(OSError):
+        return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
+    return 0.0
+
+
 def _limits() -> Iterator[tuple[int, int]]:
     """Of the machine and of each cgroup that holds this process, with the bytes in use."""
     machine = _fields(Path("/proc/meminfo"))

@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from cotune.core.accounts import Work
 from cotune.core.configuration import (
@@ -139,6 +140,9 @@ class Timing(Struct, array_like=True):
         if step.attempts > 1 and not keeps_off:
             return
         parts = step.parts or Parts(step.compute_s, 0.0, 0.0, 0.0, exchange_s, 0.0)
+        if queued_s := step.signals.queued_s:  # Or all other kinds would be charged for its twins.
+            least_s = step.compute_s / repeats(spec, setting.kind)
+            step = replace(step, compute_s=max(step.compute_s - queued_s, least_s))
         busy_s = max([transfer.busy_s for transfer in step.transfers], default=0.0)
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         longest_s = max([transfer.round_trip_s for transfer in step.transfers], default=0.0)
