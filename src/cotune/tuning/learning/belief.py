@@ -30,7 +30,7 @@ _UNAFFORDABLE = 100
 # Going back to one model must save this much, beyond sending a state of so many gradients' size,
 # which counts so many times over, as it holds up the other jobs too.
 _REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
-# A mirroring job's time is known and holds under any load, so a return to the link must save this.
+# A mirroring job's time is known and holds under any load, so a return to sums must save this.
 _RETURN_GAIN = 0.1
 # And this to set pods aside or bring them back. So mirroring, which outlives a pod, wins ties.
 _REGROUP_GAIN = 0.1
@@ -184,7 +184,7 @@ class Belief:
         reunion = np.where(grid.pods_differ, 0.0, self._reunion(steps_left) if streams else 0.0)
         if streams:  # One model would make the same trip, and wait for the same slow pod.
             own_s = np.where(grid.pods_differ, own_s, own_s + own_s[present])
-        returns = grid.keeps_off[present] & ~grid.keeps_off
+        returns = grid.keeps_off[present] & ~(grid.keeps_off | grid.pods_differ)
         # Pods that rest must fetch the state once, which is spread over the steps that are left.
         regroups = grid.rests != grid.rests[present]
         state_bytes = _STATE_SIZE * self.spec.gradient_bytes * (len(self.spec.pod_sizes) - 1)
