@@ -285,3 +285,12 @@ def test_small_crossings_that_wait_for_a_core_do_not_overrule_a_monitor():
     network.observe_transfers(0.0, Traffic(ones, ones, idle, idle, idle, leaving, leaving))
     tells = network.tells(0.0, ones, np.array([0.05, 0.5]), np.array([2e4, 1e6]))
     assert tells.tolist() == [False, True]
+
+
+def test_twinned_jobs_begin_to_stream_two_at_a_time(tmp_path, monkeypatch):
+    # A live job opens otherwise, as it has yet to read its travel.
+    monkeypatch.setattr("cotune.tuning.search._first_streamed", lambda spec: None)
+    jobs = [TWINS | {"count": 12, "tolerance": 0.02, "max_steps": 300}]
+    outcome, jobs = run(tmp_path, [(0, 0.9)], jobs)
+    assert all(stays(job)[0] == TWINNED and stays(job)[-1].kind.pods_differ for job in jobs)
+    assert 0.1 < outcome.herding.largest_move <= 0.2

@@ -10,7 +10,8 @@ from cotune.tuning.arrays import Grid, Mask, Reals
 _REVERSAL_GAIN, _REVERSAL_S = 0.1, 180.0
 # The share of a link's jobs that may move the same way in one interval, if they are a herd.
 _MOVING_SHARE, _SMALLEST_HERD = 0.1, 7
-# So many times as many may leave an opening that the link cannot bear.
+# So many times as many may leave an opening that the link cannot bear, or begin to stream after
+# keeping off it: jobs that start together are cleared together, and such a move is seldom undone.
 _URGENCY = 2
 
 
@@ -48,8 +49,9 @@ class MoveBudget:
         self._moved = np.zeros((2, len(self._allowed)))
 
     def has_room(self) -> Mask:
-        """For each job, whether it may move one way or the other."""
-        return np.asarray(((self._moved >= self._allowed) @ self._uses.T == 0).any(axis=0))
+        """For each job, whether it might move one way or the other."""
+        is_full = self._moved >= self._allowed * _URGENCY
+        return np.asarray((is_full @ self._uses.T == 0).any(axis=0))
 
     def take(self, row: int, lighter: bool, heavier: bool, is_urgent: bool = False) -> bool:
         """Let a job move to send less, more or both, if there is room. A job counts once a way."""

@@ -99,6 +99,7 @@ class Planner:
             # Going back to one model ends the generation, and would end a trial with it.
             new = int(np.where(streams | unproven, np.inf, net).argmin())
         is_urgent = gain > 0.5 and seat.grid.keeps_off[new] and self._is_new[row]
+        is_urgent |= seat.grid.keeps_off[present] and streams[new]
         if least >= 0 or not self.move(row, new, bool(is_urgent)):
             return None
         old = seat.grid.settings[present]
