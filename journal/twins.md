@@ -129,7 +129,7 @@ A lone job also leaves a fifth to a quarter of these cores idle, as only its wor
 
 | tried | result |
 | --- | --- |
-| a twin's niceness 5 higher | Kept. `flow-policy` took 72, 67, 69 and 73 ms, against 76, 79, 70 and 78. `vae-strokes` took 60, 62 and 64, against 65, 63 and 65. Beside two busy loops the first took 144, 102 and 140, against 132, 138 and 132. |
+| a twin's niceness 5 higher | Kept. `flow-policy` took 72, 67, 69 and 73 ms, against 76, 79, 70 and 78. `vae-strokes` took 60, 62 and 64, against 65, 63 and 65. Beside two busy loops the first took 144, 102 and 140, against 132, 138 and 132. On the headline fleet, whose cores are about full, a niceness of 10 gained little: 43.4 s for 43.9 (one run each). |
 | `SCHED_IDLE` for twins | Worse: `vae-strokes` took 67, 65 and 66 ms. |
 | `SCHED_BATCH` with slices of 10 ms | No gain: 63, 64 and 67 ms. |
 | keeping twins over an epoch's end | Not built. An epoch's first step took 174 and 179 ms for the usual 75, of which 31 went to the fork. That is 1.4 steps an epoch, and a stale twin costs more. |
