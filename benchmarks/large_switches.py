@@ -9,7 +9,7 @@ power. The first host pins the job, so leave that one up. Gradients are large_st
 `judge` fails unless every worker ends with one hash of the weights, each kind has run, twins'
 predictions were used, and the history keeps the promises. It also replays some weights in plain
 PyTorch. Their distance from that, over their whole move, may be 1% until the job first streams or
-codes, and 25% at the end.
+codes, and 15% at the end.
 """
 
 import argparse
@@ -50,7 +50,7 @@ TURNS = (
     *("mirrored", "streamed", "rested", "streamed", "summed", "coded", "twinned", "coded"),
 )
 JOB, RATE, PROBED, RESTART_S = "large-switches", 1e-4, 64, 10
-MOST_EXACT_ERROR, MOST_FINAL_ERROR = 0.01, 0.25
+MOST_EXACT_ERROR, MOST_FINAL_ERROR = 0.01, 0.15
 
 
 class Batched(Model):

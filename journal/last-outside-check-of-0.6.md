@@ -64,7 +64,7 @@ These came before the freeze, on three cores of a busy machine. Their power cuts
 | the audit with five jobs, seed 6901 | No verdict, as most spoilers need the other jobs. No breach in 418 rounds |
 | with three jobs and a third of the faults, seed 6902 | **One breach** in 3,025 rounds, of `no_version_skipped`. `restless` then had a `tolerance`, which came to forbid a pending streamed version, and that ran for one empty round. Promise 2 allows this, and the judge [has no excuse for it](tracing-the-audit.md). We gave it none, and took the `tolerance` from the two new jobs, whose pins need none |
 | with four jobs and a third of the faults, seed 6903 | No verdict. No breach in 4,010 rounds and 48 changes of kind |
-| `large_switches.py` with four workers | Passed, 16% from plain PyTorch at the end |
+| `large_switches.py` with four workers | Passed, 16% from plain PyTorch at the end. A second model then saw that the limit of 25% had grown looser, as fewer of the turns stream. It is now 15%, which so few workers would fail |
 | `switches.py` at 256 workers, three times | **Two never began a step** in the 90 s that it allows, and nor did one of 0.5.1. With 85 workers on a core and a control interval of 50 ms, their connections timed out and were tried again. The third took 150 s to gather, and then made 40 switches cleanly |
 
 Most of that 16% came just after the pods went back to one model. The next exact step was 40% off plain PyTorch's, and that fell by a tenth in each step. That fits the design: every pod then takes one pod's optimizer, whose first moment lacks the others' last gradients. The manual does not say so.
