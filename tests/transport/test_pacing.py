@@ -1,15 +1,18 @@
+import asyncio
 import heapq
 import random
 from collections import deque
 from itertools import accumulate, combinations
 from math import inf
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from cotune.core.configuration import Grant
-from cotune.transport.pacer import Pacer
+from cotune.transport import pacer as pacer_module
+from cotune.transport.pacer import Pacer, wire_bytes
 from cotune.transport.pacing import BUCKET_DEPTH_S, RoundBytes, TokenBucket, YieldingWindow
 
 CAPACITY, BUFFER_S, BASE_RTT, SEGMENT = 12.5e6, 0.01, 1e-4, 1448
@@ -23,6 +26,24 @@ def test_no_stretch_of_time_holds_more_than_the_rate_and_one_bucket(takes):
     for first, last in combinations(range(len(takes)), 2):
         allowed = bucket.rate * (left[last] - left[first] + BUCKET_DEPTH_S)
         assert sum(sizes[first + 1 : last + 1]) <= allowed + 1e-6
+
+
+@pytest.mark.parametrize("last_round", [0.25, 0.8, 1.0, 4.0])
+def test_an_upload_gets_the_lesser_of_its_ceiling_and_the_last_rounds_rate(monkeypatch, last_round):
+    ceiling, size, times = 1.25e6, 50_000_000, [0.0]
+
+    async def sleep(seconds):
+        times.append(times[-1] + max(seconds, 0))
+
+    monkeypatch.setattr(pacer_module, "time", SimpleNamespace(monotonic=lambda: times[-1]))
+    monkeypatch.setattr(pacer_module, "asyncio", SimpleNamespace(sleep=sleep))
+    pacer = Pacer(1.0, 1.0, BUFFER_S)
+    pacer.obey(Grant(ceiling, 0.0))
+    pacer.usage.sent_bytes = last_round * ceiling
+    pacer.usage.busy.cover(0.0, 1.0)
+    pacer.begin(RoundBytes(0))
+    asyncio.run(pacer.spend(size))
+    assert wire_bytes(size) / times[-1] == pytest.approx(min(last_round, 1) * ceiling, rel=0.01)
 
 
 def test_a_cut_leaves_no_credit_from_the_old_rate():

@@ -123,7 +123,12 @@ class Pacer:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""
         while size > 0:
             piece = min(size, bulk_quantum(self.burst_bytes))
-            for buckets in [self._uploads], [self.bucket, *self.lanes]:
-                now = time.monotonic()
-                await asyncio.sleep(max(it.take(wire_bytes(piece), now) for it in buckets) - now)
+            # Only for the pieces before it. To wait for this one too would add the two waits up.
+            now, on_wire = time.monotonic(), wire_bytes(piece)
+            turn = self._uploads.take(on_wire, now) - on_wire / self._uploads.rate
+            await asyncio.sleep(turn - now)
+            now = time.monotonic()
+            await asyncio.sleep(
+                max(it.take(on_wire, now) for it in (self.bucket, *self.lanes)) - now
+            )
             size -= piece
