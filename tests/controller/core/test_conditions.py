@@ -60,6 +60,17 @@ def test_a_new_stages_higher_loss_is_no_stall():
     assert not student.belief.memory.failures
 
 
+def test_a_relaunched_job_is_not_its_own_relative():
+    student = Student(Model(steps=60), recipe="one")
+    student.train(Setting(1.0, 1), until=1)
+    memory = encode(student.belief.memory)
+    student.knowledge.retire("job")
+    family = student.knowledge.admit(spec(recipe="one"), memory).family
+    assert family is student.belief.family
+    (only,) = family.all_histories()
+    assert only.trace.batches == student.belief.memory.trace.batches > 0
+
+
 def test_a_job_does_not_open_where_a_relative_of_another_recipe_diverged():
     policy = make_policy("joint", FleetSpec((LinkSpec(0, 1e6), LinkSpec(1, 1e6))))
     offered, opened = (*OFFERED, *(Setting(it, 1, landing="split") for it in (0.35, 1.0))), []

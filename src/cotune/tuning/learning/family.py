@@ -45,6 +45,12 @@ class Family:
 
     def join(self, job: str, recipe: str, trace: Trace) -> None:
         self.histories[job] = History(recipe, trace)
+        # A job that comes back brings the trace that it left, which must not count twice.
+        self.heritage.traces = [
+            (name, kept)
+            for name, kept in self.heritage.traces
+            if (name, kept.batches, kept.progress) != (recipe, trace.batches, trace.progress)
+        ]
         if trace.blocks or (self.heritage.traces and not self.fit):
             self.news = math.inf
 
