@@ -16,7 +16,7 @@ _HINDRANCES = {
     "pod": ("exchanging gradients inside its pods", "A larger batch for each worker would help."),
     "coding": ("compressing gradients", "More cores or a larger batch for each worker would help."),
     "faults": ("standstills, restarts and steps done again", "The entries below show each start."),
-    "setbacks": ("undoing settings that failed", "A higher min_bits would keep it from them."),
+    "setbacks": ("switching settings, or undoing ones that failed", "A pin would keep it at one."),
 }
 _WORTH_SAYING, _WORTH_SAYING_S = 0.1, 1.0
 

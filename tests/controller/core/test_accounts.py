@@ -106,6 +106,14 @@ def test_lost_steps_count_once_and_against_tuning_if_it_lost_them(is_setback):
     assert totals.saved_s == pytest.approx(140 - 27 * is_setback)
 
 
+@pytest.mark.parametrize(("then", "part"), [("rejoined", "setbacks"), ("pre-empted", "faults")])
+def test_a_fault_in_the_middle_of_a_switch_is_not_booked_against_tuning(then, part):
+    run(account := tuned(), range(1, 11))
+    for cause in "rejoined", then:
+        Bookkeeper(account).restarts(account.ended_at, cause, SAFE, had_ended=False)
+    assert run(account, [11], OWN, generation=3, gap=60).parts[part] == pytest.approx(60)
+
+
 def test_steps_whose_measurements_were_lost_with_their_lead_are_no_fault():
     run(account := tuned(), range(1, 11))
     totals = run(account, range(41, 51), generation=2, gap=30 + 4)

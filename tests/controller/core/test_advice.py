@@ -170,11 +170,24 @@ def test_a_wider_tolerance_than_the_log_names_is_not_advised_for_a_slight_gain(c
         (Limits(is_pinned=True), "a pin"),
         (Limits(min_bits=2.7), "min_bits=2.7"),
         (Limits(tolerance=0.05, max_accumulation=4), "tolerance=0.05, max_accumulation=4"),
-        (Limits(), "no limit given"),
+        (Limits(), "the defaults"),
     ],
 )
 def test_only_the_terms_that_were_given_are_stated(limits, said):
     assert terms_of(decide_terms(spec_of("job"), limits)) == said
+
+
+@pytest.mark.parametrize("mirror", [None, False])
+def test_a_job_that_forbids_twins_hears_what_it_forgoes(mirror):
+    limits = Limits(mirror=mirror, can_twin=True)
+    spec = decide_terms(spec_of("job", limits=limits.plain), limits)
+    assert ("forgoes twins" in terms_of(spec)) == (mirror is False)
+
+
+def test_a_pin_to_stream_is_not_said_to_mind_its_drift():
+    streamed = Setting(1, 1, landing="split")
+    spec = spec_of("job", offered=(SAFE, streamed), harmless=(streamed,), minds_drift=True)
+    assert "its drift" in terms_of(spec) and "its drift" not in terms_of(spec, streamed)
 
 
 def test_no_option_is_advised_that_a_relaunch_with_the_same_doubt_could_not_use(capsys):

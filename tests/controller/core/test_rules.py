@@ -93,6 +93,7 @@ def test_a_pin_is_lifted_if_the_job_diverges_under_it(world):
     [
         (Pin("jab", FAST), "did you mean 'job'"),
         (Pin("job", Setting(3, 1)), "offers bits 1, 4, 8, 32 and accumulation 1, 2"),
+        (Pin("job", Setting(32, 1, landing="twin")), "takes no twinned steps; its terms are"),
         (Cancel("other"), "no job named"),
     ],
 )

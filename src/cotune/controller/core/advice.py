@@ -11,6 +11,7 @@ from cotune.core.configuration import FULL_BITS, MIRROR, Setting
 from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec, Options, as_typed
 from cotune.core.measurements import Measurement
+from cotune.core.terms import Limits
 from cotune.tuning.policy import Assessment
 
 # A smaller forecast gain is lost in the forecast's error.
@@ -114,12 +115,14 @@ def _word(spec: JobSpec, setting: Setting, options: Options) -> str:
     return "several" if others else _LEAST[name] if is_least else name
 
 
-def terms_of(spec: JobSpec) -> str:
+def terms_of(spec: JobSpec, pin: Setting | None = None) -> str:
     """What its owner has asked of its loss."""
-    terms = ["not told by its release" if spec.given is None else spec.given or "no limit given"]
+    terms = ["not told by its release" if spec.given is None else spec.given or "the defaults"]
     if to_stream := spec.options_to_stream:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
-    if spec.streams_unguarded and spec.may_stream:
+    if pin and pin.kind.pods_differ:
+        terms.append("but nothing guards its loss while it is pinned to stream")
+    elif spec.streams_unguarded and spec.may_stream:
         terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
     elif spec.minds_drift and spec.may_stream and not spec.doubts:
         terms.append("streaming only while its drift keeps to its budget")
@@ -127,6 +130,8 @@ def terms_of(spec: JobSpec) -> str:
         terms.append(f"held_out_target={spec.target_loss:g}")
     if spec.why_unmirrored:
         terms.append(f"no mirroring, as {spec.why_unmirrored}")
+    elif spec.limits and (limits := Limits.of(spec)).can_twin and limits.mirror is False:
+        terms.append("so it forgoes twins, which are exact and send no gradient")
     for doubt in spec.doubts:
         kept_to = "its owner's setting" if doubt == Doubt.STALLED else "sums of floats"
         terms.append(f"{kept_to} only, as {doubt}")

@@ -101,4 +101,6 @@ class Bookkeeper:
         was_tuned = bool(self.account.stay and self.account.stay[0] != own)
         self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
         self.account.is_rest |= had_ended
-        self.account.opened_at, self.account.cause = now, self.account.cause or cause
+        # A fault that cuts a switch short is not the tuner's doing.
+        first = "" if self.account.cause == "rejoined" else self.account.cause
+        self.account.opened_at, self.account.cause = now, first or cause

@@ -7,6 +7,7 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from cotune.controller.core.admission import weight_fault
+from cotune.controller.core.advice import terms_of
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import (
@@ -136,6 +137,11 @@ def _require_offered(job: Job, setting: Setting) -> None:
     assert job.latest.spec
     if not job.latest.spec.allows(setting):
         offered = job.latest.spec.offered
+        if setting.kind.keeps_off_spine and all(each.kind != setting.kind for each in offered):
+            raise InputError(
+                f"job {job.name!r} takes no {setting.kind.name} steps; "
+                f"its terms are {terms_of(job.latest.spec)}"
+            )
         summed = sorted({each.bits for each in offered if not each.kind.sends_weights})
         streamed = min((each.bits for each in offered if each.kind.sends_weights), default=None)
         bits = ", ".join(f"{bits:g}" for bits in summed)

@@ -280,7 +280,7 @@ def explain(
         assessments=assessments,
         passed_over=tuple(passed_over),
         advice=advice,
-        terms=terms_of(job.latest.spec) if job.latest.spec else "",
+        terms=terms_of(latest, job.pin_for(latest)) if (latest := job.latest.spec) else "",
         lately=replace(lately.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,

@@ -191,7 +191,10 @@ class Watchdog:
             why = f"ranks {listed(missing)} are away, and it needs {roster.least} workers"
             return progress.standstill(now, "absent", why)
         if roster.course.state in ("saving", "storing"):
-            return progress.standstill(now, "saving", "it waits for its last step to be saved")
+            why = "it waits for its last step to be saved"
+            if self._placement.is_far_from_store:
+                why += ". The store is not in its lead's pod, so that may have to cross the spine"
+            return progress.standstill(now, "saving", why)
         if roster.running:
             return progress.diagnose(now)
         if roster.gathered(now):
