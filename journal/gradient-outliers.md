@@ -51,6 +51,14 @@ the norm: 6.8 ms for 50 million values on one core, where the sum took 4.6 ms (o
 
 A signal within three steps of a sound outlier waits for those steps, and saves nothing if they cannot be had. A periodic checkpoint that falls there is left out.
 
+## In a mirrored step
+
+The lead's pod gives all the sizes, so a faulty worker's replicas passed for its peers. Where that pod had one worker, two steps with gradients 15,000 times too large were applied as sound, and a job that ended one step later returned as finished (live training).
+With two workers, that fault was seen at once, but the gap to the peers was smaller than in a sum.
+
+A worker now objects if any of its places is beyond the past, and the step is done again as a plain sum, in which the peers are real. A sound leap of 30 times thus costs one more step.
+To call such a leap an outlier without peers would have named a rank in sound runs of `gru-waves`. To wait for the other pods' hashes would not say which pod is right.
+
 ## What it cannot see
 
 A rank that is bad from the job's first three steps looks like one with another scale. A fault that ends, or whose rank is lost, within 11 steps looks like a spike, and so

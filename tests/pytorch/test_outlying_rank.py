@@ -57,6 +57,33 @@ def test_every_rank_ends_with_its_name(workers, pin, tmp_path):
     launcher.run(own_loop, {"pin": pin})
 
 
+def mirrored(faulty_ranks, bad_steps):
+    """Returns the applied steps, or the error."""
+    torch.manual_seed(0)
+    optimizer = torch.optim.AdamW((model := nn.Linear(8, 3)).parameters(), 0.01)
+    options = {"max_steps": SOUND_STEPS + 3, "pin": (32, 1, "mirror")}
+    job, applied = Job(model, optimizer, toys.points(2000), **options), 0
+    try:
+        for step in job.steps():
+            for inputs, labels in step:
+                is_bad = job.rank in faulty_ranks and 0 <= applied - SOUND_STEPS < bad_steps
+                loss = cross_entropy(model(inputs), labels, reduction="sum")
+                step.backward(loss * (1e4 if is_bad else 1), count=len(labels))
+            applied += step.commit().applied
+    except CotuneError as error:
+        return str(error)
+    return applied
+
+
+def test_a_mirroring_leads_replicas_do_not_vouch_for_it(tmp_path):
+    errors = Launcher(tmp_path, "cotune").run(mirrored, [0], 3)
+    assert all("the gradient of rank 0 is" in str(it) for it in errors), errors
+
+
+def test_but_a_leap_of_all_ranks_ends_no_mirrored_job(tmp_path):
+    assert Launcher(tmp_path, "cotune").run(mirrored, [0, 1], 3) == [SOUND_STEPS + 3] * 2
+
+
 def applied_steps(bad_steps, options):
     scaler = torch.amp.GradScaler("cpu", 1.0, growth_factor=1024, growth_interval=30)
     return sum(result.applied for result in train(Faulty(bad_steps), scaler=scaler, **options))

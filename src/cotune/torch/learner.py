@@ -365,14 +365,17 @@ class Learner(Generic[Batch]):
         finite = math.isfinite(loss) and math.isfinite(norm)
         parts = self.mirror.parts(count * finite, norm, 1 / self.loss_scale.value)
         # The check remembers the last that it measures, which must be this rank's own.
-        measure = partial(self.outliers.measure, self.state.progress.gradient_baseline)
+        measure = partial(self.outliers.measure, baseline := self.state.progress.gradient_baseline)
         sizes = [
             measure(it.norm, it.count) for it in sorted(parts, key=attrgetter("is_own", "norm"))
         ]
         if not any(it.is_own for it in parts):
             measure(0.0, 0.0)
+        # A faulty worker's replicas are no peers of it, so a plain sum must judge this step.
+        self.mirror.objects |= self.mirror.is_on and self.outliers.leaps(baseline, sizes)
         tally = msgspec.structs.replace(
             tally,
+            objections=tally.objections or self.mirror.objects,
             sizes=np.array(sizes, np.float32).sum(0),
             sketch=self.statistics.sketch(parts, step, setting.kind.pods_differ),
             norm_sketch=norm_sketch,

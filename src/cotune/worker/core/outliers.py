@@ -115,6 +115,11 @@ class OutlierCheck:
             self._own = Sums(1, log(size), size**3, size**4, repeats, repeats * log(size))
         return self._own
 
+    def leaps(self, baseline: Baseline, measures: Sequence[Sums]) -> bool:
+        """Whether one of these is beyond the past, so that only its peers' can clear it."""
+        largest = max((it.largest for it in measures if it.ranks), default=0.0)
+        return baseline.steps >= HEALTHY_STEPS and largest > baseline.bar(self._factor)
+
     def judge(self, baseline: Baseline, summed: Sequence[float], count: float) -> bool:
         """Moves `baseline` on, by all ranks' measures and counts. True if this is an outlier."""
         sums, own, self._own = Sums(*summed), self._own, Sums()
