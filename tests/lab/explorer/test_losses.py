@@ -221,6 +221,14 @@ def test_a_save_that_cannot_be_made_in_time_loses_no_step(monkeypatch, caplog, t
     assert not any(world.disks.values())
 
 
+def test_an_end_that_only_waits_for_the_store_is_stashed_with_no_warning(caplog):
+    world, stashes = calm(steps=20, checkpoint_every=600), []
+    cut_off(world, STORE, 1, 30)
+    world.at(25, lambda: stashes.extend(filter(None, world.disks.values())))
+    finish(world)
+    assert stashes and "a launch that finds" not in caplog.text
+
+
 def test_one_machine_is_enough_to_resume_from_a_stash():
     world = calm(steps=100, checkpoint_every=600)
     cut_off(world, STORE, 3, 28)

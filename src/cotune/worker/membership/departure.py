@@ -127,7 +127,7 @@ async def stash_the_end(
             overdue_s = OVERDUE_SHARE * context.placement.grace
             await asyncio.sleep(overdue_s + _size(context) / _SLOW_STASH_RATE)
             if (live := holdings.live) and live.finished:
-                kept = await _stash(context, live, setbacks(), steady)
+                kept = await _stash(context, live, setbacks(), steady, is_leaving=False)
                 tried = kept and kept.progress
 
 
@@ -140,8 +140,9 @@ async def _stash(
     live: Held,
     setbacks: Sequence[Measurement],
     steady: Callable[[], Held | None],
+    is_leaving: bool = True,
 ) -> Held | None:
-    """Returns the state that has been stashed, or cannot be."""
+    """Returns the state that has been stashed, or cannot be. One that stays awaits the store."""
     holdings, step = context.holdings, live.position[1]
     if not live.has_outlived(setbacks):
         _log.error("step %d is not saved, as its loss was not finite", step)
@@ -155,7 +156,7 @@ async def _stash(
     except (OSError, Unsavable) as error:
         _log.error("step %d is lost, unless the store takes it: %s", step, error)
         return live
-    if kept:
+    if kept and is_leaving:
         words = "the store does not have step %d yet; a launch that finds %s resumes there"
         words += ", if every pod has left a stash" * (len(live.pods) > 1)
         _log.warning(words, step, holdings.stash.path)
