@@ -66,11 +66,13 @@ For `evaluate` we added one load and one check. The function overwrites the weig
 
 ## Still open
 
-Breach 8, and [breach 3](bugs/pods-can-stash-different-steps.md) if the cut lasts for three fifths of the grace. Two seeds still leave only a stash, and lose no step. In 6014081, a paused worker wakes to a job that has failed without it.
+[Breach 3](bugs/pods-can-stash-different-steps.md), if the cut lasts for three fifths of the grace. Two seeds still leave only a stash, and lose no step. In 6014081, a paused worker wakes to a job that has failed without it.
 In 6020009, the process that finds a pod's stash names a pod that does not exist. The save was given up at once for that, as in `--rank-state` seed 9 once the draws had moved. It now waits for that rank to be started again, but here nothing ends the process in time. To turn it away would also end one that has really moved.
 
 Breach 5 is fixed. Clocks may disagree, so a waiting lead reports its age, and the lead that it would evict compares that with its own. The younger one stays, and has the other refused once it has committed a round. Until then the other waits, in case it dies.
 We first thought that the ledger must keep the age. But both leads repeat their word, so a failover loses nothing. A delay only makes the asker seem younger, which gives the old outcome. So does a launch that has changed its lead.
+Breach 8 was a wait of about 70 s. That process first asked the ledger after the end, so it took itself for a relaunch, whose other ranks get a minute. The leader now says how long ago it wrote the end, and a process whose session is older waits for 10 s.
+One whose session begins after the end still cannot be told from a relaunch. The age of its process would not do, as one script may launch a job twice.
 Breach 9 is fixed too: a usual step no longer includes the evaluation before it.
 
 Not checked: harm to the loss, herding, the learning of bad settings (none diverged), skewed clocks, trainers, sharded models, retention and upgrades. Few of the router's windows were near a grant: 237 at over 80% of it.

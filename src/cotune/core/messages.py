@@ -179,6 +179,8 @@ class Launches(Struct, frozen=True):
     has_ended: bool
     # Some lead waits for a generation.
     is_asking: bool
+    # Since this leader wrote the job's last end, if it did.
+    ended_s: float = inf
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):

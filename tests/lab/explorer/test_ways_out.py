@@ -776,6 +776,24 @@ def test_a_process_that_was_never_in_its_job_ends_soon_after_it(monkeypatch, ran
     assert comes != "before the end" or world.workers[4].ended_at < world.ranks[1].ended_at + 30
 
 
+@pytest.mark.parametrize(("comes_s", "waits_s"), [(-1, range(10, 30)), (0, range(60, 80))])
+def test_only_one_that_comes_after_the_end_gives_a_relaunch_a_minute(monkeypatch, comes_s, waits_s):
+    monkeypatch.setattr("rigs.explorer.world.PATIENCE_S", 1800)
+
+    def without_rank_0():
+        (world := unsaved(steps=100)).at(1, world.kill, 0, 10_000)
+        return world
+
+    first = without_rank_0()
+    assert first.run(deadline=150)
+    comes_at, world = first.ranks[1].ended_at + comes_s, without_rank_0()
+    world.at(2, world.network.cut, lambda *ends: 4 in ends and not {*ends}.isdisjoint(range(4)))
+    world.at(comes_at, lambda: world.workers.append(Worker(world, 0, 0)))
+    assert world.run(deadline=150)
+    assert "already finished" in str((late := world.workers[4]).error)
+    assert int(late.ended_at - late.born_at) in waits_s
+
+
 def cut_at_a_commit(seed, isolates=False, has_rank_state=False):
     """Two pods are parted just as the first of them applies step 10."""
     world = unsaved(steps=60, seed=seed)

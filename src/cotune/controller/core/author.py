@@ -55,7 +55,7 @@ class Author:
         newest = job.newest
         if newest and (manifest := job.take_manifest() or job.crossed):
             return _saving(job, newest, manifest)
-        if newest and (job.live or job.may_state_its_end) and (ending := job.take_ending()):
+        if newest and (job.live or job.may_state_its_end) and (ending := job.take_ending(now)):
             return _appended(job, "finish", newest, ending=ending)
         if job.request:
             return self._generation(now, job, job.request, frozen)

@@ -133,7 +133,7 @@ class Controller:
         """A report from a lead that has proved to be of job `name`."""
         if report.inquires:
             known = self.find(now, name)
-            return [Send(name, known.answer_inquiry() if known else Update(), inquirers=True)]
+            return [Send(name, known.answer_inquiry(now) if known else Update(), inquirers=True)]
         job = self.find(now, name) or self._add(now, name)
         is_stranger = job.latest.has_begun and report.life not in (None, job.latest.life)
         # After a restore, the cancel may be of an earlier job of this name.

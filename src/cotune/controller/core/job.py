@@ -123,6 +123,7 @@ class Job:
         # Of the newest generation or carried into it, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
         self.finishing: Ending | None = None
+        self._end_at = -inf
         self._missed_entry = 0
         self._commands: list[int] = []
         # A record is due even if no entry is.
@@ -345,9 +346,9 @@ class Job:
             asker_waited_s=self._asker_waited_s if evicts else 0.0,
         )
 
-    def answer_inquiry(self) -> Update:
+    def answer_inquiry(self, now: float) -> Update:
         is_gone = bool(self.ending or (self.lapsed and self.lease.has_hung_up))
-        launches = Launches(self.trace.position[0], is_gone, bool(self.request))
+        launches = Launches(self.trace.position[0], is_gone, bool(self.request), now - self._end_at)
         return replace(self.update(), doors=self.saved.doors, launches=launches)
 
     # What its leads do.
@@ -593,7 +594,7 @@ class Job:
         manifest, self.manifest = self.manifest, None
         return manifest
 
-    def take_ending(self) -> Ending | None:
+    def take_ending(self, now: float) -> Ending | None:
         ending = Ending("cancelled") if self.cancelled else self.finishing
         if self.lapsed == "exited" and ending and not (self.cancelled or ending.is_presumed):
             self.lapsed = None  # Its lead has stated this end.
@@ -602,7 +603,7 @@ class Job:
         elif ending and not (self.cancelled or success_in(self.concluded)):
             self.concluded = None  # It has succeeded at last, though it may have taken no step.
         if ending:
-            self.finishing, self._missed_entry, self.decision = None, 0, None
+            self.finishing, self._missed_entry, self.decision, self._end_at = None, 0, None, now
         return ending
 
     def take_change(self) -> tuple[bool, Decision | None]:

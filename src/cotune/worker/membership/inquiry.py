@@ -32,7 +32,7 @@ class Inquiry:
         self._door, self._is_alone = door, is_alone
         self._clock = asyncio.get_running_loop().time
         self._first_entry: int | None = None
-        self._ended_at = inf
+        self._came_at, self._ended_at = self._clock(), inf
 
     async def run(self) -> None:
         """Until cancelled. Raises once the job is over."""
@@ -40,14 +40,15 @@ class Inquiry:
         pause_s = max(_PAUSE_S, place.workers / _QUESTIONS_A_SECOND)
         while True:
             await asyncio.sleep(pause_s * self._randomness.uniform(0.5, 1.5))
+            age_s = self._clock() - self._came_at
             if not self._is_alone():
                 self._ended_at = inf
             elif (update := await ask_about(place.ticket)) and self._is_alone():
-                if why := self._why_it_is_over(update):
+                if why := self._why_it_is_over(update, age_s):
                     raise CotuneError(f"job {place.ticket.job}: {why}")
                 await self._try_doors(update)
 
-    def _why_it_is_over(self, update: Update) -> str | None:
+    def _why_it_is_over(self, update: Update, age_s: float) -> str | None:
         if update.refusal or not update.entry:
             return update.refusal.text if update.refusal else None
         self._first_entry = self._first_entry or update.entry.number
@@ -58,6 +59,8 @@ class Inquiry:
             self._ended_at = inf
             return None
         self._ended_at = min(self._ended_at, self._clock())
+        # The job may have ended before this process's first question, but after it came.
+        is_old &= not (update.launches and update.launches.ended_s < age_s)
         wait_s = RELAUNCH_AWAITED_S if is_old or ending.outcome == "failed" else _LAST_LOOK_S
         wait_s = min(wait_s, self._placement.patience / 3)
         return _words(ending, wait_s) if self._clock() - self._ended_at >= wait_s else None
