@@ -32,6 +32,14 @@ The explorer checks that such steps are given up only while no leader hears of t
 With `mirror=True` only the lead now commits. That costs [one more crossing](one-trip.md#what-it-gains) in each summed step: nothing on loopback, and 36 to 64 ms at a round trip of 100 ms.
 Those figures are the earlier ones, and the tuner's first guess at such a step still leaves the crossing out. To tell the two steps apart in the history would have cost nothing, but the checker would have had to accept two results of one round.
 
+## A lone pod that has exited
+
+A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant, so the other pod went on from step 36, though promise 3 said that it would wait.
+
+To wait there too takes out one line, and would keep such a stash if its pod returned to the same machines within 120 s. But it would also idle the job for that long whenever the lead's pod died in an outage.
+A stash is not confirmed as saved, its steps can be computed again, and no other launch waits for one. So the product stays, and the promise now states the exception.
+A firewall that rejects calls looks the same from afar, so it too costs the lone steps. The pod that returns takes the job's state, even if its stash has a later step.
+
 ## Wrong guesses
 
 - **That the lead's pod would be heard first.** The other side's request is already waiting, so ten minutes of steps hung on a race. That side now says how long it was cut off, and waits as long, up to 120 s. If it had a leader all along, it waits no longer than before.

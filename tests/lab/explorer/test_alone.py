@@ -125,6 +125,21 @@ def test_a_signal_stashes_the_steps_taken_alone(outage):
     assert steps_of(world, 0) == [*range(1, 61)] and len(steps_of(world, 0, 15, 35)) > 8
 
 
+def test_a_lone_pod_that_has_exited_is_not_awaited_and_its_stash_undoes_nothing(outage):
+    world = outage([0, 1, 2])
+
+    def pre_empt():
+        world.ranks[0].away_s = 12
+        world.ranks[0].pre_empt()
+
+    world.at(14, pre_empt)
+    finish(world)
+    second, third = ({it.generation: it for it in world.of(GenerationEntered)}[n] for n in (2, 3))
+    assert second.at < HEALED_AT + 5
+    stashed = max(steps_of(world, 0, until=HEALED_AT))
+    assert second.after_step < third.after_step == max(steps_of(world, 1, until=third.at)) < stashed
+
+
 def test_no_schedule_with_an_outage_breaks_a_promise_or_hangs():
     outcomes = [
         explore(seed, mirrors=True, has_outages=True) for seed in (*range(10000, 10008), 11243)
