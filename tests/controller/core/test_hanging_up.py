@@ -253,3 +253,13 @@ def test_launches_keep_half_when_cut_off_and_killed_ones_could_not_pass_the_cap(
         cut_off = sum(sending(each, is_cut_off=True) for each in launches[:-1])
         assert cut_off + sending(launches[-1]) <= CAP * (1 + 1e-9)
         assert sending(launches[-1], is_cut_off=True) == sending(launches[-1]) / 2 > 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/goodbyes.md")
+def test_three_kills_with_moves_leave_a_launch_most_of_the_cap():
+    launch = (world := World(fleet_of(cap=CAP))).start()
+    for _ in range(3):
+        launch = killed_and_moved(world, launch, "job")
+    assert sending(launch) >= CAP / 8
+    if sending(launch) < CAP / 2:
+        pytest.fail("the stranded halves compound")
