@@ -27,7 +27,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB
 from cotune.storage.checkpoints import Store, StoreError
 from cotune.storage.checkpoints.contents import hashed
-from cotune.transport.revocations import Revocations
+from cotune.transport.revocations import Act, Revocations
 
 _FIRST_TRADE_S, _TRADE_S = 0.2, 3.0
 _SAVING_S = 10.0
@@ -85,28 +85,28 @@ class Register(Revocations):
         self._saved = self.jobs
         # Otherwise every replica may have lost its disk, and their majority proves nothing.
         self.is_informed = self._file.informed and node.kind == "controller"
-        # When the last trade began, and the last that a majority answered.
-        self._tried_at = self._certain_at = -inf
+        # When the last trade began that enough nodes answered for each act.
+        self._heard_at: dict[Act, float] = {"add": -inf, "read": -inf, "remove": -inf}
         # The trade that callers wait for, with the time at which it began.
         self._asking: tuple[float, asyncio.Task[None]] | None = None
 
-    async def confirm(self, identity: str, needs_majority: bool = True) -> None:
+    async def confirm(self, identity: str, act: Act = "remove") -> None:
         """A cut-off pod must still take a signal's save, so what only adds needs no majority."""
         self.check(identity)
-        since = time.monotonic() - (0 if needs_majority else _FRESH_S)
-        if not identity.startswith(JOB) or self._tried_at > since:
+        since = time.monotonic() - (0 if act == "remove" else _FRESH_S)
+        if not identity.startswith(JOB) or self._heard_at[act] > since:
             return
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(None if needs_majority else REPORT_TIMEOUT_S):
-                await self._catch_up(since)
+            async with asyncio.timeout(REPORT_TIMEOUT_S if act == "add" else None):
+                await self._catch_up(since, act)
         self.check(identity)
-        if needs_majority and self._certain_at < max(since, time.monotonic() - _SAVING_S):
+        if act != "add" and self._heard_at[act] < max(since, time.monotonic() - _SAVING_S):
             raise ConnectionError("it reaches too few nodes to know that the ticket is not revoked")
 
-    async def _catch_up(self, since: float) -> None:
+    async def _catch_up(self, since: float, act: Act) -> None:
         """Callers share a trade, but one that began before they came may have missed something."""
         came, began = time.monotonic(), -inf
-        while self._certain_at < since and began < came:
+        while self._heard_at[act] < since and began < came:
             if not self._asking or self._asking[1].done():
                 self._asking = time.monotonic(), asyncio.create_task(self._ask())
             began, asking = self._asking
@@ -115,7 +115,7 @@ class Register(Revocations):
     async def _ask(self) -> None:
         began = time.monotonic()
         await self._trade_once(REPORT_TIMEOUT_S, is_routine=True)
-        if self._certain_at < began:
+        if self._heard_at["remove"] < began:
             await self._trade_once(_TRADE_S, is_routine=False)
 
     def save(self, jobs: frozenset[str]) -> None:
@@ -147,7 +147,6 @@ class Register(Revocations):
         answers = await _trade(self._known_cluster(), self.jobs, timeout, is_routine)
         self._membership.learn(each for report in answers.values() for each in report.stores)
         cluster = self._known_cluster()
-        self._tried_at = max(began, self._tried_at)
         short = _short_kinds(cluster, {self._node, *answers})
         stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
         is_told = stores_answer or any(report.knows_revoked for report in answers.values())
@@ -160,8 +159,11 @@ class Register(Revocations):
         # Two silent nodes, or a silent pod, may have gone on with these overridden.
         pods = {node: cluster.store_members[node.number].pod for node in cluster.nodes_of("store")}
         heard = [pod for node, pod in pods.items() if node in (self._node, *answers)]
-        if replicas_answer or (len(pods) - len(heard) <= 1 and {*heard} == {*pods.values()}):
-            self._certain_at = max(began, self._certain_at)
+        is_certain = replicas_answer or (
+            len(pods) - len(heard) <= 1 and {*heard} == {*pods.values()}
+        )
+        enough = {"add": True, "read": is_certain or stores_answer, "remove": is_certain}
+        self._heard_at |= {act: max(began, at) for act, at in self._heard_at.items() if enough[act]}
 
     def _known_cluster(self) -> Cluster:
         return self._cluster.with_stores(self._membership.members)

@@ -1,9 +1,12 @@
 """The jobs whose tickets a listener no longer honours. The set only grows."""
 
 from collections.abc import Callable, Iterable
+from typing import Literal
 
 from cotune.core.messages import JOB
 from cotune.transport.tls import Revoked
+
+Act = Literal["add", "read", "remove"]
 
 
 class Revocations:
@@ -29,6 +32,6 @@ class Revocations:
         if not self.current:
             raise ConnectionError("it has yet to learn which tickets are revoked")
 
-    async def confirm(self, identity: str, needs_majority: bool = True) -> None:
-        """As `check`, before a change. A listener that may have missed a revocation asks first."""
+    async def confirm(self, identity: str, act: Act = "remove") -> None:
+        """As `check`, before an act. A listener that may have missed a revocation asks first."""
         self.check(identity)

@@ -1,4 +1,4 @@
-"""A ticket changes nothing at a node that was out of reach when it was revoked."""
+"""A ticket reads and changes nothing at a node that was out of reach when it was revoked."""
 
 import contextlib
 
@@ -51,6 +51,23 @@ async def test_a_ticket_deletes_only_on_a_majoritys_fresh_word(tmp_path, monkeyp
         assert await leader.get(shard) == b"weights"
 
 
+@pytest.mark.parametrize("later", [REVOKED, Unreachable("it is cut off")])
+@pytest.mark.parametrize("port", ["own", "s3"])
+@synchronous
+async def test_so_it_reads(tmp_path, monkeypatch, later, port):
+    monkeypatch.setattr(revoking, "_FRESH_S", 0)
+    async with store_that_hears(tmp_path, monkeypatch, news := [NOTHING]) as (cluster, shard):
+        store = store_of(cluster, patience=0)
+        assert await store.get(shard) == b"weights"
+        news.append(later)
+        if port == "s3":
+            assert (await s3(cluster, "GET", shard.key))[0] == (403 if later is REVOKED else 503)
+        else:
+            with pytest.raises(StoreError):
+                await store.get(shard)
+        assert await Store(cluster.store_access("job")).get(shard) == b"weights"
+
+
 @synchronous
 async def test_a_cut_off_node_takes_a_save_but_asks_first_once_it_can(tmp_path, monkeypatch):
     monkeypatch.setattr(revoking, "_FRESH_S", 0, raising=False)
@@ -74,6 +91,7 @@ async def test_most_store_nodes_may_have_been_overridden_and_prove_nothing(tmp_p
     (register := Register(rig.cluster, pod[0])).current = True
     with pytest.raises(ConnectionError, match="too few"):
         await register.confirm("job:leaked")
+    await register.confirm("job:leaked", "read")  # As a node that has just started allows.
 
 
 @pytest.mark.xfail(

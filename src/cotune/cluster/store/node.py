@@ -41,7 +41,7 @@ from cotune.storage.checkpoints.nodes.messages import (
 )
 from cotune.storage.checkpoints.nodes.wire import Wire
 from cotune.transport import Revoked
-from cotune.transport.revocations import Revocations
+from cotune.transport.revocations import Act, Revocations
 from cotune.transport.tls import Session
 
 _MAX_REQUEST_BYTES = 1 << 20
@@ -55,6 +55,7 @@ _PAUSE_PER_LATENESS, _LONGEST_PAUSE_S = 10, 5.0
 _OfTheDisk = Put | Copy | Get | Delete
 _OfJobs = _OfTheDisk | List
 _OfPeers = GetNews | GetCatalog | GetBlock
+_ACTS: dict[type, Act] = {Put: "add", Get: "read", Delete: "remove"}
 
 _log = structlog.get_logger()
 
@@ -229,8 +230,8 @@ class StoreNode:
 
     async def _check_ticket(self, caller: str, request: object) -> None:
         try:
-            if isinstance(request, Put | Delete):
-                await self._revocations.confirm(caller, isinstance(request, Delete))
+            if act := _ACTS.get(type(request)):
+                await self._revocations.confirm(caller, act)
         except ConnectionError as error:
             raise (Final if isinstance(error, Revoked) else Failure)(str(error)) from None
 

@@ -95,6 +95,7 @@ class S3Port:
             case "ListObjects":
                 return _page(await store.current(request.query.get("prefix", "")), request.query)
             case "GetObject":
+                await self._revocations.confirm(identity, "read")
                 if not (described := _newest(await store.current(key)).get(key)):
                     raise Refusal(404, "NoSuchKey", "it has no such object")
                 async with self._turn(identity, described.size):
