@@ -337,3 +337,8 @@ def test_switches_are_saved_first_and_never_guessed_in_every_order(steps, failov
 def test_the_switch_model_finds_a_broken_side(build, fault):
     with pytest.raises(Counterexample, match=fault):
         visit(SwitchModel(steps=4, versions=2, failovers=0, crashes=0, **build))
+
+
+def test_a_worker_whose_step_is_saved_does_not_stay_with_a_displaced_lead():
+    """A flap spoils its first try to leave, and rank 0 cannot train without it."""
+    assert explore(6916017, grows=True).breaches == []

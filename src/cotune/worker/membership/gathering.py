@@ -133,12 +133,17 @@ class Gathering:
             self._drop(rank, f"it is turned away: {refusal.why}", silent=True).close()
             self._leave(rank)
 
-    def send_newcomers_on(self) -> None:
-        """They look for a lead again. So, once, does each that could bring it the whole state."""
+    def send_newcomers_on(self, saved_step: int) -> None:
+        """They look for a lead again. So does each that could bring it the whole state.
+
+        That one goes only once while it has a step to save here.
+        """
         answers, is_whole = self._roster.answers, not self._context.has_rank_state
         newest = max((its.live.progress for its in answers.values() if its.live), default=None)
         for rank, its in list(answers.items()):
             can_bring = is_whole and its.live and its.live.progress == newest and not its.live.pods
+            if newest and newest[1] <= saved_step:
+                self._sent_on.discard(rank)
             is_of_use = not its.last_generation or (can_bring and rank not in self._sent_on)
             if is_of_use and rank != self._own_rank:
                 self._sent_on.add(rank)

@@ -110,7 +110,6 @@ class JobLead:
         )
         self.fail, self.hurry = self._shutdown.fail, self._roster.hurry
         self.note_reset = self._roster.note_reset
-        self.send_newcomers_on = self._gathering.send_newcomers_on
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
@@ -184,6 +183,9 @@ class JobLead:
             return await self._controller.use_proxy(channel)
         self._controller.note_idle(hello.idle_s)
         await self._shutdown.attend(channel, hello)
+
+    def send_newcomers_on(self) -> None:
+        self._gathering.send_newcomers_on(self._lead.saved_step)
 
     async def close(self) -> None:
         for timer in self._timers:
