@@ -7,16 +7,19 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import select
 import signal
 import socket
 import subprocess
 import sys
 import threading
+import time
 from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import scipy.fft
 import torch
 from threadpoolctl import threadpool_limits
 
@@ -146,6 +149,52 @@ def fork_with_a_hook_that_hangs():
 
 def test_a_copy_does_without_hooks_that_hang(tmp_path):
     assert Launcher(tmp_path, "ddp", workers=1).run(fork_with_a_hook_that_hangs) == [b"!"]
+
+
+def holds_soon(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (is_so := condition()) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return is_so
+
+
+def kill_a_worker_whose_copy_is_in_a_hook():
+    report, (reading, writing) = mmap.mmap(-1, 4), os.pipe()
+
+    def hang():
+        report.write(os.getpid().to_bytes(4))
+        LIBC.pause()
+
+    if not (worker := os.fork()):
+        LIBC["__register_atfork"](hook := ctypes.CFUNCTYPE(None)(hang), None, None, None)
+        containment.fork()
+        os._exit(bool(hook))
+    os.close(writing)
+    assert holds_soon(lambda: any(report[:]), 30)
+    os.kill(worker, signal.SIGKILL)
+    if not (has_ended := select.select([reading], [], [], 10)[0]):
+        os.kill(int.from_bytes(report), signal.SIGKILL)
+    return bool(has_ended)
+
+
+def test_a_copy_that_hangs_in_a_hook_dies_with_its_worker(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(kill_a_worker_whose_copy_is_in_a_hook) == [True]
+
+
+def fork_beside_the_threads_of_an_fft():
+    containment._PATIENCE_S, report = 0.5, mmap.mmap(-1, 1)
+    (transform := partial(scipy.fft.fft2, np.ones((256, 256)), workers=2))()
+    if not (copy := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
+        report[0] = transform().any().item()
+        os._exit(0)
+    is_done = holds_soon(lambda: report[0], 1)
+    copy.kill()
+    return is_done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pool has no threads there")
+def test_a_copy_has_scipys_threaded_fft(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_the_threads_of_an_fft) == [1]
 
 
 def test_a_copy_reads_files_and_has_threads(tmp_path):

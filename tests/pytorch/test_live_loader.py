@@ -15,6 +15,7 @@ from cotune.torch.dealing import Deal, rows_of
 from tests.pytorch.test_generators import LOADERS, noise, seed_all
 
 SAMPLES = 48
+MODULES_OWN = random.Random(0)
 
 
 class Fresh(IterableDataset):
@@ -116,6 +117,29 @@ def test_steps_that_are_done_again_draw_as_an_unbroken_run(kind):
         return seen
 
     assert run(0.5) == run(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new processes begin it again")
+@pytest.mark.parametrize("cause", ["redone step", "other quotas"])
+def test_a_modules_generator_draws_on_in_a_loaders_processes(cause):
+    options = {"num_workers": 1, "multiprocessing_context": "fork"}
+    loader = DataLoader(range(SAMPLES), 2, collate_fn=lambda _: MODULES_OWN.random(), **options)
+    batches = Batches(loader, 0, 2, None, None, [[MODULES_OWN]], named=[MODULES_OWN])
+    batches.keeps_marks = True
+
+    def draw(position):
+        batches.seek(0, position)
+        return batches.more and batches.take()[0]
+
+    first = draw(0)
+    batches.step_done()
+    if cause == "redone step":
+        draw(4), batches.rewind()
+    else:
+        batches.assign(Deal(rows_of((3, 1), 2)))
+    second = draw(4)
+    batches.close()
+    assert second != first
 
 
 class Saved(InPlace):

@@ -104,7 +104,7 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
         raise OSError("a copy of the process can be contained only under Linux on x86-64")
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
     pause = getattr(_libc, "omp_pause_resource_all", None)
-    has_paused, parent = pause and pause(_OMP_PAUSE_SOFT) == 0, os.getpid()
+    has_paused = pause and pause(_OMP_PAUSE_SOFT) == 0
     reading, writing = os.pipe()
     with open(reading, "rb", 0) as heard:
         # No handler of the script's may run in a copy that is not contained yet.
@@ -112,7 +112,7 @@ def fork(descriptors: Collection[int] = (), addresses: Collection[int] = ()) -> 
         try:
             pid = _clone_while_others_sleep()
             if not (copy := Copy(pid) if pid else None):
-                _contain(parent, [*descriptors, writing], addresses)
+                _contain([*descriptors, writing], addresses)
                 os.write(writing, b"!")
         finally:
             os.close(writing)
@@ -137,7 +137,7 @@ def _clone_while_others_sleep() -> int:
     interval, copy, own_id = sys.getswitchinterval(), -1, ctypes.c_long()
     with suppress(OSError):  # It tells where glibc keeps this thread's number.
         _call(_PRCTL, _PR_GET_TID_ADDRESS, ctypes.addressof(own_id))
-    pools = [*_openblas_pools()]
+    pools, parent = [*_openblas_pools()], os.getpid()
     ctypes.pythonapi.PyOS_BeforeFork()
     try:
         sys.setswitchinterval(2 * _QUIET_S)
@@ -148,7 +148,7 @@ def _clone_while_others_sleep() -> int:
                 raise OSError("another of the script's threads is busy in native code")
             _holding_libc.usleep(200)
         if not (copy := _call(_CLONE, _AS_A_FORK, 0, 0, own_id.value)):
-            _run_hooks_of_fork(pools)
+            _run_hooks_of_fork(parent, pools)
     finally:
         getattr(ctypes.pythonapi, "PyOS_AfterFork_Parent" if copy else "PyOS_AfterFork_Child")()
         sys.setswitchinterval(interval + 5e-7)  # It rounds down to a microsecond.
@@ -162,9 +162,12 @@ def _openblas_pools() -> Iterator[ctypes.c_int]:
             yield ctypes.c_int.in_dll(ctypes.CDLL(path, os.RTLD_NOLOAD), "blas_server_avail")
 
 
-def _run_hooks_of_fork(pools: Collection[ctypes.c_int]) -> None:
+def _run_hooks_of_fork(parent: int, pools: Collection[ctypes.c_int]) -> None:
     """Only glibc's `fork` runs those of native libraries. Here it finds itself in the child."""
     try:
+        _call(_PRCTL, _PR_SET_PDEATHSIG, signal.SIGKILL)  # First, as a hook may hang.
+        if os.getppid() != parent:
+            raise ProcessLookupError
         for has_threads in pools:  # Or else its hook would wait for them to end.
             has_threads.value = 0
         is_fork = (_LOAD, 0, 0, _ARGUMENTS_AT), (_IF_EQUAL, 0, 1, _AS_A_FORK | signal.SIGCHLD)
@@ -191,7 +194,7 @@ def _is_busy(thread: threading.Thread) -> bool:
     return is_alive and not text.raw.rpartition(b") ")[2].startswith(b"S")
 
 
-def _contain(parent: int, descriptors: Collection[int], addresses: Collection[int]) -> None:
+def _contain(descriptors: Collection[int], addresses: Collection[int]) -> None:
     try:
         if torch.multiprocessing.get_sharing_strategy() == "file_system":  # type: ignore[no-untyped-call]
             _kept.extend(it for it in gc.get_objects() if issubclass(type(it), torch.Tensor))
@@ -199,9 +202,6 @@ def _contain(parent: int, descriptors: Collection[int], addresses: Collection[in
         for number in signal.valid_signals():
             if callable(signal.getsignal(number)):
                 signal.signal(number, signal.SIG_DFL)
-        _call(_PRCTL, _PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            raise ProcessLookupError
         with suppress(OSError):  # If memory runs out, the copy is the one to go.
             Path("/proc/self/oom_score_adj").write_text("1000")
         # Unlike 0, a limit of one byte also keeps a core from being piped to a program.
