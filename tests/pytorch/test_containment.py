@@ -212,3 +212,10 @@ def test_a_copy_reads_files_and_has_threads(tmp_path):
             report,
         )
     assert report[:] == b"tesbytes"
+
+
+def test_an_open_file_with_no_position_does_not_prevent_a_copy():
+    report = mmap.mmap(-1, 1)
+    with open("/proc/self/ns/net", "rb", 0):
+        assert in_a_copy(lambda: report.write(b"1"), report) == 0
+    assert report[:] == b"1"

@@ -223,13 +223,14 @@ def _detach_files(kept: Collection[int]) -> None:
         if (number := int(path.name)) in kept or not path.is_symlink():
             continue
         flags = fcntl.fcntl(number, fcntl.F_GETFL)
-        if path.is_file() and not flags & (os.O_ACCMODE | os.O_PATH):
-            own = os.open(path, os.O_RDONLY)
-            os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
-            os.dup2(own, number)
+        own = nowhere
+        with suppress(OSError):  # A namespace's has no position, and some cannot be opened again.
+            if path.is_file() and not flags & (os.O_ACCMODE | os.O_PATH):
+                position = os.lseek(number, 0, os.SEEK_CUR)
+                os.lseek(own := os.open(path, os.O_RDONLY), position, os.SEEK_SET)
+        os.dup2(own, number)
+        if own != nowhere:
             os.close(own)
-        else:
-            os.dup2(nowhere, number)
 
 
 def _detach_shared_memory(kept: Collection[int]) -> None:
