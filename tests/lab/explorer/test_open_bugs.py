@@ -11,6 +11,7 @@ from rigs.explorer.cluster import Restless, Store, Uplink
 from rigs.explorer.network import CONTROLLER
 from rigs.explorer.schedule import Faults, judge
 from rigs.toy import JOB
+from tests.lab.explorer.test_alone import HEALED_AT, outage  # noqa: F401
 from tests.lab.explorer.test_mirrors import mirroring  # noqa: F401
 from tests.lab.explorer.test_rest import resting  # noqa: F401
 from tests.lab.explorer.test_stories import calm, cut_off, finish, kill_all, no_trials  # noqa: F401
@@ -108,6 +109,17 @@ def test_pods_that_rest_await_one_that_a_firewall_has_cut_off(resting, resets): 
     world.at(5, reject)
     assert world.run() and all(worker.returned for worker in world.ranks.values())
     if given_up(world):
+        pytest.fail("its steps were done again")
+    assert judge(world) == []
+
+
+@fails("a firewall's refusal looks like a vacant door")
+def test_a_pod_that_trained_alone_is_awaited_behind_a_firewall(outage):  # noqa: F811
+    world = outage([0, 0, 1, 1], steps=80)
+    world.at(HEALED_AT - 1, world.network.cut, blocks := world.link_of(0), True)
+    world.at(HEALED_AT + 15, world.network.heal, blocks)
+    assert world.run()
+    if any("did not await the pod that was alone" in it for it in judge(world)):
         pytest.fail("its steps were done again")
     assert judge(world) == []
 
