@@ -79,6 +79,22 @@ def test_a_worker_that_joins_between_steps_has_the_fingerprint_of_one_that_goes_
     assert first != old.fingerprint == new.fingerprint
 
 
+def test_a_regroup_between_epochs_keeps_the_next_order_though_the_script_has_drawn():
+    def run(regroups):
+        seed_all(0)
+        batches = marked(DataLoader(range(SAMPLES), SAMPLES // 2, shuffle=True), 0, 2)
+        batches.adopt(batches.offer())
+        assert not batches.seek(0, 0) and batches.more and batches.take() and not batches.more
+        batches.step_done(), batches.adopt(batches.offer())
+        noise()
+        if regroups:
+            batches.rewind(), batches.adopt(batches.offer())
+        batches.seek(1, 0)
+        return batches.more and batches.take()[0].tolist()
+
+    assert run(regroups=True) == run(regroups=False)
+
+
 def test_other_quotas_leave_the_sampler_as_the_script_has_set_it():
     samplers = InPlace(), InPlace()
     loaders = (DataLoader(range(SAMPLES), 2, sampler=it, collate_fn=list) for it in samplers)

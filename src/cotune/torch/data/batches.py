@@ -326,6 +326,8 @@ class Batches(Source[Batch]):
         """Dealt batches need one order, though the ranks' generators may differ."""
         if not self._dealt:
             return {}
+        if self._stands and self._next_opening:  # The script may have drawn since it was agreed.
+            return self._next_opening
         if self._loaded is None or self._loaded["bookmark"] is None:
             return self._generators.capture()
         saved = Bookmark.unpack(self._loaded["bookmark"])
