@@ -71,3 +71,23 @@ They train rightly. Most end their twins after five steps, with a line in the lo
 - Three faulted runs ended far from their reference. The recipe had BatchNorm over two rows, and two summed runs on different pods were as far apart. With a stable recipe the same seeds passed.
 - An Accelerate relaunch differed from an unbroken run, with twins or without. The script counted its batches from 0 after a resume, against the manual, and so evaluated at other steps.
 - A thread inside OpenBLAS did not hang the fork in two of the tester's scripts. The twins' author then made it do so, and fixed that.
+
+## A second trial
+
+Another tester, also a model, had a quarter of an hour for two later changes: [the hidden child](twins.md#a-child-that-nobody-hears-of), and [the loader that a regroup leaves alone](twins.md#the-end-of-twins).
+Each had brought a bug. Live runs were on one busy machine, once each.
+
+| find | seen | now |
+| --- | --- | --- |
+| A regroup at an epoch's end changed the next epoch's order, if a `Job`'s script had drawn since its last step | Three of three scripts ended with other weights than an unbroken run. Before the change none did. | Fixed: none of three |
+| A worker that was killed while a hook of the fork hung left its copy for good | Both copies stayed, in a script that had used SciPy's threaded FFT. | Fixed: neither stays |
+| A redone step or new quotas restart a loader's processes | A module's generator there repeated its first draw, though it was named as in `state`. This was on the loader alone. | Open |
+| SciPy's threaded FFT hangs in a twin, once its worker has used it | The twins' author measured 68 s against 1 s. | Open |
+
+To save named generators in each process would cure only forked ones, and would add to a part of the checkpoint that must fit in one message. So it was not built.
+
+- Thirty scripts had misses end their twins, at an epoch's end or in its middle, under `Job`, Accelerate, Lightning and Hugging Face. They had loader processes, streams, ragged epochs and `break`. Three showed the first find, and two were rightly refused twins.
+- Nine runs on a cluster each had four kills, pauses or relaunches, with loader processes or a stream. All ended within 1e-7 of an unbroken run's weights, and left no process. Their scripts drew nothing between steps.
+- On the loader alone, 300 seeded runs had regroups, joins, changing quotas and draws between steps. Twenty differed from an unbroken run before the first fix, and none after it.
+
+Not tried: streaming or sharded jobs, gRPC, and workers of several threads.
