@@ -31,7 +31,7 @@ The last were the two `flow-policy` jobs. They are the largest, and the tuner le
 | every job streams once it is cleared, and opens at 0.5 bits | 1.57 | 85 |
 
 - **The opening's bits were a wrong guess.** The tuner had priced streaming by the bounded coder, at 30 ms a step for `flow-policy`, so that job often never tried it, even alone on a link.
-- **Only a tenth of a link's jobs move at once,** so twelve take twelve seconds to begin. That guards against herding, and lifting it gained 0.02, so it stays.
+- **Only a tenth of a link's jobs move at once,** so twelve take twelve seconds to begin. That guards against herding, and lifting it gained 0.02, so it stayed until [jobs twinned](#leaving-twins).
 
 | seed 67, in turns | seconds |
 | --- | --- |
@@ -47,6 +47,52 @@ The worst loss was 1.006 of DDP's. No one change shows above the noise of about 
 - **Factors** take 4 to 10 ms, and any wait for an on-time piece turned them on. Going by the bytes' own time (commit c92110c4) spared 5 ms, but jobs then bought more bits. Two jobs on 500 Mb/s took 39.2, 41.7 and 39.7 s with it, and 40.1, 38.3 and 44.6 without. It was taken out.
 
 With the tolerance alone, jobs twin in place of mirroring. They took 35.5 and 36.4 s, and streamed only 31% of their steps, as a twinned step took 73 ms there and a streamed one 64.
+
+## Leaving twins
+
+These runs have the tolerance alone. Each is a geometric mean of the twelve jobs. A step's parts are mean milliseconds, as ranges over the jobs, in the last run at seed 61.
+
+| kind of step | % of steps | compute, with any wait for a twin | the slower worker | hashes and votes | the other pod | update and coding | in all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| twinned | 19 | 52 to 80 | 1 to 2 | 4 to 7 | 5 to 9 | 9 to 14 | 88 |
+| streamed | 80 | 29 to 43 | 2 to 3 | 0 | 2 to 4 | 14 to 24 | 62 |
+| exchanging nothing | | | | | | | 39 |
+
+A job's first three steps take 0.3 to 0.7 s. Its travel clears it at step 16 to 128, after 1 to 12 s. Before, 19 to 49% of the steps then streamed, and most jobs twinned for over half of their run. The last to end are still the two `flow-policy` jobs.
+
+**The cause.** With 48 processes on 32 cores, a worker's own passes took 60 ms, and 38 once the twins were gone. The tuner took the 60 for what any kind of step would compute in, so streaming seemed to save nothing.
+
+1. The lead now reports how long it waited for a core in a twinned step, and the tuner leaves that out of the other kinds' compute. It has no constant, and does nothing where cores are free.
+2. The margin of a tenth for a return to the link is now only for sums, whose time follows the load.
+3. A fifth of a link's jobs may begin to stream at once, if they kept off the link. That is 2 of 12, **which misses the goal of a tenth,** and is within the floor of a quarter. It was measured only in the simulator.
+
+| one run each | seconds | % streamed | worst loss over DDP's |
+| --- | --- | --- | --- |
+| seed 67, compute 23.0 s: before | 41.5 | 31 | 1.002 |
+| twins always priced as if they shared their worker's core | 36.4 | 68 | 1.003 |
+| that, and change 3 | 34.6 | 79 | 1.003 |
+| before, with twins at a niceness of 10 | 36.1 | 51 | 1.002 |
+| before, with `mirror=True` | 35.7 | 71 | 1.003 |
+| seed 62, compute 23.3 s: before | 39.4 | 32 | 1.013 |
+| change 1 | 36.3 | 61 | 1.015 |
+| all three | 31.8 | 78 | 1.016 |
+| seed 62 with `--four-pods`, compute 24.7 s: before | 59.2 | 45 | 1.018 |
+| all three | 51.2 | 75 | 1.004 |
+
+The host was busy in the first two runs at seed 62, and quiet in the third, so 31.8 flatters. Change 2 was never timed alone. Those four worst losses over 1.01 are all of `ctc-speech`, whose twinned and so exact runs ended up to 2.2% from DDP's.
+The fixed price was not kept: where cores are free, it would send a job to a sum of nearly twice the time.
+
+| seed 61, compute 19.5 s, in turns | seconds | over compute | worst loss |
+| --- | --- | --- | --- |
+| before | 39.3, 39.4, 38.8 | 2.02, 2.02, 1.99 | 1.005 |
+| **all three, and twins at a niceness of 5** | 34.0, 35.6, 33.5 | 1.74, **1.83**, 1.72 | 1.010 |
+| all three, and twins at their worker's priority | 33.4, 34.2 | 1.71, 1.76 | 1.005 |
+
+So the floor of 1.8 is met narrowly, and not in every run. Had every step streamed, the fleet would take about 31 s. The rest is the streamed step itself, below.
+
+**With no option, nothing changed.** At seed 62, pods of 1+1+1+1 took 53.0 s before and 51.8 after, with every step twinned but four. Two jobs now each tried a sum for two steps, which took 0.5 to 1 s a step, against 0.1 twinned. So a sum is no quicker on that spine.
+Three jobs with `--four-pods` and the tolerance tried sums too, for 4 to 63 steps. On pods of 3+1 the fleet took 36.9 s. One of its six jobs opened at a sum and stayed, at 95 ms a step where the others' twinned steps took 58 to 83.
+Until a job has twinned, its twins are taken to share their worker's cores, which there means four times its compute. That is not fixed.
 
 ## What stands in the way
 

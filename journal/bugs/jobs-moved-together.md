@@ -11,6 +11,8 @@ waited for nobody.
 Now a tenth may move, however urgent. A restart keeps its grant, and one that must move waits its turn (controller/core/turns.py), while
 planned moves give way. The test's limit is 0.1 again.
 
+Two kinds of move have since been allowed a fifth again: a new job's leaving a link that is too slow, and [the start of streaming](../a-tolerances-time.md#leaving-twins) by a job that kept off the link.
+
 The cost: a fleet of 40 takes ten intervals to move, not five, and the last of 40 jobs that diverge at once waits about as long to restart.
 
 A live run then showed a second cause. The limit was on each planning pass, but after a stall passes come half an interval apart, and a slow write lands
