@@ -50,6 +50,7 @@ At 1a74c060, 24 of these 28 checks passed. The other four expected the wrong thi
 | 1a74c060 | replicas first | passed; 29 checkpoints read |
 | 1a74c060 | replica 2, stores 0 and 2, replica 0, store 1, replica 1 | passed; 27 checkpoints read |
 | de2df5ea | stores first | **failed**, at the benchmark's own new check. All nodes were upgraded, and all jobs resumed at their steps. The new job twinned for 11 steps, and the tuner then went back to 16 bits for over 670 |
+| e061f9e1 | stores first, with that check changed, and the cores to itself | passed; 27 checkpoints read |
 
 That check had asked for twins in the latest step, which no promise says. The cores were overloaded, and twins have a lower priority. It now asks for them in any step.
 A job that starts on a half upgraded cluster was not seen to take up twins until its relaunch.
