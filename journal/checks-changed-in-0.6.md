@@ -301,9 +301,10 @@ The same reader went through every test, judge and promise that others changed a
 | change | verdict |
 | --- | --- |
 | promise 3 no longer awaits a lone pod whose machines refuse calls | **It was narrowed,** to what the product already did, and a known bug became a limit. That is sound for workers that have exited. A firewall's refusal proves nothing: in one story it cost 29 steps, and the explorer's judge still calls that a breach. That half is a known bug again, with a test |
-| a fifth of a link's jobs may begin to stream at once | **The limit on herding is wider,** and the new test requires a move of over a tenth. It has 2 of 12, where the target is 0.15. A fifth for urgent moves was once [fixed as a bug](bugs/jobs-moved-together.md). The older tests keep their tenth |
+| a fifth of a link's jobs may begin to stream at once | **The limit on herding is wider,** and the new test requires a move of over a tenth. That misses the goal of 0.1, and keeps the floor of 0.25. A fifth for urgent moves was once [fixed as a bug](bugs/jobs-moved-together.md). The older tests keep their tenth |
 | the twins' two expected failures, and the test of `SIGCHLD` | The loader's is stricter, as weights must now equal a summed run's. The child's is **narrower:** it asked that psutil lists no child, which it still does, as the manual now says. `os.wait()` and a handler are tested directly |
 | `large_switches.py` goes through more kinds | Its 25% of the whole move would have been 1.7 times as lenient, as a smaller share of its turns stream. It is now 15%. The rest is stricter |
 | the audit's new jobs, and `no_gradient_crosses` | Stricter. That check passes on one silent stretch of ten, so it shows only that predictions are ever used. `commands_hold` skips the new jobs' pins, and keeps all that it had |
-| `upgrade.py`, `step.py`, `test_containment`, the timing of twinned steps, the words in `test_advice` | As strict, with more cases |
+| `upgrade.py`'s newcomer | New. It first asked that the latest step was twinned, and now that any step of the last launch was, as the tuner leaves twins on busy cores. That still shows that an upgraded cluster offers them. The old jobs' checks are unchanged |
+| `step.py`, `test_containment`, the timing of twinned steps, the words in `test_advice` | As strict, with more cases |
 | a store node whose peers were overridden may serve reads | As before. Other reads now need a majority's word, which is stricter |
