@@ -65,9 +65,20 @@ With `mirror=True`, 95 to 99% of the steps were mirrored. With the tolerance, 86
 
 ## With twins
 
-Two runs at seed 67 gave 1.72 and 1.73 with no option, and we took the aim for met. Their compute had taken 23 s. Three new seeds gave 2.50, 1.94 and 2.39, as [the manual](../docs/figures.md#the-headline-fleet) says.
+Two runs at seed 67 gave 1.72 and 1.73 with no option, and we took the aim for met. Their compute had taken 23 s. Three new seeds gave 2.50, 1.94 and 2.39, at 98273f48.
 In seconds the five runs took 40 to 50, so most of that spread is the run of `alone`.
+
+These are of 98273f48, at seeds 181, 191 and 193, on a virtual machine of 32 cores. Compute took 19.9, 22.2 and 17.8 s, on spines of 712, 669 and 918 Mb/s. At the first seed, the machine's host was busy during cotune's runs.
+
+| each job passes | seconds | over compute | aim | worst loss over DDP's |
+| --- | --- | --- | --- | --- |
+| no option | 49.8, 43.1, 42.6 | **2.50**, 1.94, **2.39** | 2.2 | 1.015, 1.003, 1.009 |
+| `tolerance=0.02` | 45.7, 37.0, 38.4 | **2.29**, 1.67, **2.16** | 1.8 | 1.012, 1.003, 1.009 |
+| `one-pod`, without cotune | 28.7, 27.0, 25.2 | 1.44, 1.22, 1.42 | | |
 
 ## The last runs
 
 Their seeds were fixed before the last changes: 197, 199 and 211 for the headline fleet beside 32084992, 223 for its other shapes, 227 for the forty-job fleet, and 229 for the mixed one.
+
+[The manual](../docs/figures.md#the-headline-fleet) has the headline's results. In the geometric mean, no option took 2.31 times compute, which misses 2.2, and the tolerance 1.78, which meets 1.8 only by its first seed.
+That seed's `alone` ran while the host was busy, and so flatters both. In seconds, 0.5.1 took 4.7 times as long with no option, and 2.6 times with the tolerance, where its worst losses were 1.004, 1.024 and 1.036.
