@@ -2,6 +2,9 @@
 
 A model that wrote none of the product listed what is promised, and saw which of it the audit judges. It closed the gaps that mattered most, and then fixed the seeds below, before the code was frozen.
 
+**No run gave a wrong sum, mixed a round, reverted a configuration, or lost a ledger entry or an acknowledged checkpoint.** The audit passed on one machine, and `switches.py` at 256 workers.
+The audit **failed** on ten machines, and so did the wide job, though its 256 workers ended alike. The explorer breaks a check in about one schedule of 300, and some of those do steps again. [The results](#the-results) have each run.
+
 ## What is promised, and what judges it
 
 Names in code font are the audit's checks, unless they are benchmarks. Each has spoiled copies of the record that it must catch.
@@ -54,6 +57,77 @@ Each is made once, on the frozen code.
 | `switches.py` at 256 workers, on one machine of 16 cores: as it is, with `--twins`, and with `--mirrors` | its own | 1,000 switches and 10 failovers; then 300 and 3 each |
 | `large_switches.py --workers 16 --millions 4 --turn 8 --pass-s 0.5 --every 20 --kill 11 108`, on 16 machines | none | one machine loses power after step 13, one is paused for 15 s after step 37, a host of the controller and the store loses power after step 53, and a machine of rank 0's pod after step 77 |
 | the explorer, 400 schedules in each of 12 modes | from 6950000, and 1000 later for each mode | its own |
+
+## The results
+
+All are of `326f6b29`. No run was repeated, and no judge was changed afterwards. Nobody else has checked our readings of the breaches. The separate machines were virtual ones, and cost 19.4 core-hours in all.
+
+### The audit
+
+Both runs are live training. In both, all 29 checks caught every spoiled record.
+
+| | ten machines, seed 6951 | 24 cores of one, seed 6952 |
+| --- | --- | --- |
+| result | **failed,** with 7 breaches | passed |
+| faults | 203, and six power cuts | 223 |
+| rounds | 14,198 | 16,695 |
+| twinned; mirrored; rested | 2,302; 1,959; 2,381 | 3,197; 3,159; 3,140 |
+| streamed; coded; at 16 bits | 2,115; 312; 1,262 | 3,103; 287; 1,569 |
+| stretches of ten that were packed, of those at 16 bits | 77 of 77 | 95 of 96 |
+| twinned stretches that sent no gradient | 174 of 225 | 260 of 314 |
+| changes of kind | 55 | 57 |
+| exports that were right | all 137 | all 121 |
+| steps done again, nearly all as their holders were lost | 2,046 | 791 |
+
+So the answer to the first question is yes. The seven breaches have three causes:
+
+1. **Two twinned steps were each done again.** One pod had applied the step, and a cut began before the other had. That is [a stated limit](bugs/one-pod-can-apply-a-last-step-alone.md), for which the judge has no excuse. Both sums were right.
+2. **The judge is wrong about two second sides.** In `coded` and `restless`, one pod was a quorum during a split, trained on, and then lost power. The other pod went on from its own step, 20 and 36 s later. `one_side_goes_on` allows that after kills, but does not know of power cuts.
+3. **`wide` passed its grant by up to 7%,** in three overlapping windows of 1.3 s, as a cut of another pod began. The excess was 5.9 kB, and we take it for retransmissions, which the promise counts. Packets there had up to 60,000 bytes. The promise's check allows four packets, and the audit none.
+
+### 256 workers
+
+| `switches.py`, live with a toy trainer | switches | failovers | steps | seconds | result |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 1,000 | 10 | 3,591 | 240 | clean |
+| `--twins` | 300 | 3 | 1,201, of which 550 twinned and 35 missed | 97 | clean |
+| `--mirrors` | 300 | 3 | 870, with 8 mismatches | 52 | clean |
+
+`large_switches.py` is live training. Each of its 16 machines had four cores and 16 GiB. **It failed, as the job never coded.**
+It summed, twinned, mirrored, rested and streamed through all five faults, and all 256 workers ended with one hash. The history's check compared 45,168 rounds of workers, with 3,840 predictions, and found no violation.
+The weights were within 0.16% of plain PyTorch's until the job streamed, and 1.05% at the end.
+
+By step 118, the job ended its twins for lack of memory. One machine's workers had been killed, and were coming back. That holds for the whole launch, and **it also barred mirroring,** which needs no twin, as both share one reason to refuse.
+So `cotune terms mirror=true` was saved but opened nothing, the 17th pin of 24 was refused until the job ended, and the job streamed on. The second question is thus answered for five kinds, but not for coded sums, or from streaming to mirroring or rest.
+
+### The explorer
+
+These are simulated. Run one again with `python benchmarks/explore.py --schedules 1 --first SEED` and its mode.
+
+The modes were, in order of seeds: none, `--twins`, `--mirrors`, `--rests`, `--mirrors --outages`, `--outages`, `--rank-state`, `--twins --rank-state`, `--machines`, `--grows`, `--patient` and `--no-snapshots`.
+Of the 4,800 schedules, **16 failed,** none of them first by a wrong result. We traced only the assertion.
+
+| breach | seeds |
+| --- | --- |
+| a rank did steps again | 6955021 `--outages`, five steps; 6957092 `--twins --rank-state`, one |
+| a generation began behind a rank that was in reach | 6960069 and 6960143 `--patient` |
+| a step was only stashed | 6954325 `--mirrors --outages`; 6955040 `--outages`; 6956293 and 6956369 `--rank-state`; 6959038 `--grows`; 6960043, 6960053 and 6960347 `--patient` |
+| **an assertion failed the job:** in `Member._begin`, the order to start was not of the roll call that the worker had last answered | 6961172 `--no-snapshots` |
+| a launch was told that a later one had begun, which the judge did not allow | 6961162 `--no-snapshots` |
+| ranks failed, as others had been out of reach for 60 s | 6957273 `--twins --rank-state` |
+| the job's end was not recorded in time | 6954144 `--mirrors --outages` |
+
+Before the freeze, the same twelve modes ran 400 schedules each on `e8ec4c6f`, in blocks of 100 from seed 6910000. By our mistake the last eight blocks reached into the seeds above, though in other modes. Of those 4,800, **22 failed:**
+
+| breach | seeds |
+| --- | --- |
+| a generation began behind a rank that was in reach | 6922018 `--twins`; 6931077 `--mirrors`; 6923098 `--mirrors --outages` |
+| a pod that trained alone was not awaited, though a later generation carried its step | 6935082 `--mirrors --outages` |
+| a rank left with its step unsaved | 6925021, where the others' stash had it; 6942076 `--no-snapshots` |
+| a step was only stashed | 6910073 `--twins`; 6913036; 6928009 `--grows`; 6929048, 6941024 and 6941043 `--patient`; 6932051 `--outages`; 6942070 `--no-snapshots`; 6947011 `--mirrors --outages` |
+| a launch was told that a later one had begun, which the judge did not allow | 6920024 and 6920031 `--outages`; 6957073 `--rank-state` |
+| ranks failed, as others had been out of reach for 60 s | 6938032 `--twins --rank-state`; 6916017 `--grows`, which was then fixed |
+| a job with crawling workers did not end in time | 6931036 and 6931045 `--mirrors` |
 
 ## Rehearsals
 
