@@ -73,3 +73,7 @@ These copies changed a script's trigger or its judge, and no second model has re
 - **No script of `stream` streamed,** as that now takes the owner's word. All twelve ran again on e735a214 with `tolerance=0.02`, and exit 0. Four then streamed most steps, and ended 0.2 to 1.4% under DDP's loss. The other eight stayed exact, so they do not test streaming.
 - **Most scripts run on a fast link, and so have no twins.** So 36 of `cases`, `trainers` and `connectors` ran again on e735a214, with `pin=(32, 1, "twin")` in place of their usual pin. 33 exit 0. That pin is refused before any step in `hybrid_shard`, `stateful_loader_not_restored` and `sized_endless_stream`, which are sharded or split their own data. How many predictions were used was not counted, and a few runs keep a pin of their own.
 - No script was run with `--control`. The folder `pages` has only scenarios, and the drivers of random load beside some scripts were not run.
+
+## On the last code
+
+All 298 ran once more on 326f6b29, 17 at a time, and all exited 0. The ported copies stood in for those above. No second model has read the copies whose trigger or judge changed.

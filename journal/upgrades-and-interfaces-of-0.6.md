@@ -104,3 +104,18 @@ In a profile the snapshot took 33 ms of a step's 100, which is about the whole g
 
 Returning plain values from `flatten` at once saved 0.7 ms of the 18 that are lost, with no profiler, and was not kept. A cure must keep the layout from one step to the next, and copy only the bytes.
 It would have to notice every change in the state's shape, or a save would be wrong, so it was not tried just before a release.
+
+## On the last code
+
+These ran once on 326f6b29, several at a time on six overloaded cores.
+
+| check | outcome |
+| --- | --- |
+| the 28 further checks of stored data; the old examples; the wheel outside the checkout; the demo in a fresh clone | passed |
+| an upgrade with the stores first; an older replica that returns | passed |
+| an upgrade in shuffled order | **failed:** `status names no checkpoint` |
+| `tests/released` | stopped at its limit of 800 s, with no failure so far. It passed in the whole suite, on the same commit |
+
+In the failed run all six nodes were upgraded, and all jobs resumed at their steps. The last step reads `status` once, and takes it for empty unless every node serves and one leads. That reply was not kept, so the cause is not known.
+A node may have answered too late. We first blamed a term that ended seconds later, but that was the benchmark stopping its nodes.
+The run was not repeated. We started its own disks again: `status` named 26 checkpoints, all were exported, and `cotune check` passed on its history.
