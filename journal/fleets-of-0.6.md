@@ -82,3 +82,24 @@ Their seeds were fixed before the last changes: 197, 199 and 211 for the headlin
 
 [The manual](../docs/figures.md#the-headline-fleet) has the headline's results. In the geometric mean, no option took 2.31 times compute, which misses 2.2, and the tolerance 1.78, which meets 1.8 only by its first seed.
 That seed's `alone` ran while the host was busy, and so flatters both. In seconds, 0.5.1 took 4.7 times as long with no option, and 2.6 times with the tolerance, where its worst losses were 1.004, 1.024 and 1.036.
+
+The mixed fleet took 235 s, against 126 for `alone` and 277 for `one-pod`. Its three worst losses were 1.020, 1.025 and **1.071** of DDP's. That run's output did not name the jobs, so the cause is not known.
+The forty-job fleet took 116.6 s, against 119.1. Its processors waited for their host for 3,067 s in all, which is a sixth of the machine, against 120 s in the mixed run.
+
+## The mixed fleet's earlier runs
+
+Each live column is one run on 32 cores: of e738cab4 at seed 167, and of f8eaa85f at the others. Seed 179 had two failovers. The rest are simulated at seed 173, with other models.
+
+| | aim | live, 167 | live, 173 | live, 179 | simulated | an eighth of the spine | four times it |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `joint` over padded compute | 1.8 | **1.83** | **1.92** | **1.92** | **1.81** | 2.29 | 1.51 |
+| the better of `precision-only` and `accumulation-only`, over `joint` | 1.7 | | | | 2.29 | | 1.23 |
+| `one-pod` over `joint` | 1.3 | **1.24** | **1.15** | | **1.21** | 0.96 | 1.45 |
+| the best fixed setting for each kind of terms, over `joint` | 1.05 | | | | 1.05 | | |
+| `mirror-knob` over `joint` | 0.99 | | | | 1.00 | 1.00 | 1.02 |
+| the worst job over its time under `one-pod` | 1.15 | | **1.55** | | **1.88** | 1.73 | 1.57 |
+| worker-hours over `one-pod`'s | | 2.0 | 2.0 | | 2.0 | 2.6 | 1.6 |
+| the worst loss over DDP's | 1.02 | 1.004 | 1.008 | **1.028** | | | |
+
+Empty cells were not measured. `one-pod` was timed for 30 s and extended. The 1.028 is of a job with a tolerance, on a model whose exact jobs ended at 0.975 to 1.020.
+Live, nearly half of the steps were mirrored. No promise's check failed, tenants kept all their bytes, and at most 12% of the jobs moved together.
