@@ -183,8 +183,7 @@ def upgrade(site: Site, old: str, order: list[str]) -> None:
     site.await_checkpoints()
     resumed = {job: site.steps(job)[0][0] - 1 for job in JOBS}
     require(resumed == stopped, f"jobs stopped after {stopped}, and resumed after {resumed}")
-    # On busy cores the tuner rightly leaves them again.
-    until("the newcomer has had twins", lambda: any(it[2] == "twin" for it in site.steps(NEWCOMER)))
+    until("the newcomer has twins", lambda: site.steps(NEWCOMER)[-1][2] == "twin")
     site.stop(*(f"{job}-{rank}" for job in JOBS for rank in (0, 1)))
     kept = [(name, step) for name, job in site.jobs().items() for step in job["checkpoints"]]
     require(kept, "status names no checkpoint")

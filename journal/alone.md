@@ -37,7 +37,7 @@ Those figures are the earlier ones, and the tuner's first guess at such a step s
 A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant, so the other pod went on from step 36, though promise 3 said that it would wait.
 
 To wait there too takes out one line, and would keep such a stash if its pod returned to the same machines within 120 s. But it would also idle the job for that long whenever the lead's pod died in an outage.
-A stash is not confirmed as saved, its steps can be computed again, and no other launch waits for one. So the product stays, and the promise now states the exception.
+A stash is not confirmed as saved, its steps can be computed again, and no other launch waits for one. So we first wrote the exception into the promise. Nothing gave leave to narrow it, so that is undone, and this is an open bug.
 A firewall that rejects calls looks the same from afar, so it too costs the lone steps. The pod that returns takes the job's state, even if its stash has a later step.
 
 ## Wrong guesses

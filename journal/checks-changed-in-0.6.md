@@ -223,7 +223,7 @@ The wait was timed from when the other side's lead began. If that worker was res
 Seed 123 **passes by luck.** A first repair also gave such a job its one-trip sums back, and the seed then took 604 s of its 600, as it did before the outages' changes. Its crawling worker, of which each new lead learns anew, is not fixed. The repair that was kept changes only whether the pod goes on.
 
 Live jobs were cut off wholly, in flaps, one way, and from the lead's pod only. Meanwhile they were signalled, killed, stopped or relaunched. Every step had an unbroken run's sum of absolute weights, to 1e-7, and every job's checkpoint was exported.
-**One loss is [deliberate](alone.md#a-lone-pod-that-has-exited).** A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant by then, so the other pod went on from step 36 without a wait. The explorer did not show that.
+**One loss is [still open](alone.md#a-lone-pod-that-has-exited).** A lone pod was pre-empted at step 93, and restarted 5 s after the spine returned. Its doors were vacant by then, so the other pod went on from step 36 without a wait. The explorer did not show that.
 
 ## The tests of twins, drift, scale and the planner
 
@@ -308,3 +308,8 @@ The same reader went through every test, judge and promise that others changed a
 | `upgrade.py`'s newcomer | New. It first asked that the latest step was twinned, and now that any step of the last launch was, as the tuner leaves twins on busy cores. That still shows that an upgraded cluster offers them. The old jobs' checks are unchanged |
 | `step.py`, `test_containment`, the timing of twinned steps, the words in `test_advice` | As strict, with more cases |
 | a store node whose peers were overridden may serve reads | As before. Other reads now need a majority's word, which is stricter |
+
+## Put back at the end
+
+Four weakenings above are undone: the exception in promise 3, the missing test that psutil lists no twin, the upgrade's check for twins in the latest step, and the two tolerances in the audit's plan.
+The first two are expected failures. The last two have each failed a live run.

@@ -103,3 +103,8 @@ Each live column is one run on 32 cores: of e738cab4 at seed 167, and of f8eaa85
 
 Empty cells were not measured. `one-pod` was timed for 30 s and extended. The 1.028 is of a job with a tolerance, on a model whose exact jobs ended at 0.975 to 1.020.
 Live, nearly half of the steps were mirrored. No promise's check failed, tenants kept all their bytes, and at most 12% of the jobs moved together.
+
+## Repeats, to trace the losses
+
+The mixed fleet ran again at seed 229, and took 1.91 times its compute. Its worst job ended at 1.048: a `mixer-cloth` on two pods with a tolerance, which mirrored 171 steps and streamed 327 at 0.5 bits.
+The headline fleet ran again at seed 199 with no option, in 42.7 s. Its worst job was a `ctc-speech` at 1.016, with 19 steps at 16 bits.

@@ -146,7 +146,7 @@ Most of that 16% came just after the pods went back to one model. The next exact
 ## With the tolerance put back
 
 Taking the `tolerance` from two jobs after the rehearsal's breach changed a workload that had failed, which we should not have done. So another model put it back in `restless` and `roving`, and ran the audit once more on 326f6b29, on one machine at seed 6952.
-**It failed,** with three breaches in 19,582 rounds and 222 faults. All sums and all 140 exports were right. The committed plan still lacks those tolerances, so its pass is the weaker result.
+**It failed,** with three breaches in 19,582 rounds and 222 faults. All sums and all 140 exports were right. The plan now has those tolerances again, so the earlier pass is of a weaker audit.
 
 | check | breach |
 | --- | --- |

@@ -11,7 +11,7 @@ Each floor is met, missed or not measured. [The manual](../docs/figures.md) has 
 | the same over `one-pod`; on other pods | 1.10 | **missed**; **missed** with `mirror=True`, earlier |
 | the same after `cotune place` | 1.15 | not measured. Four padded jobs met it, earlier |
 | the headline fleet with a tolerance | 1.8 | **missed** at two seeds of three |
-| the same with `--four-pods` | 2.4 | met in one run at a tuning seed, earlier |
+| the same with `--four-pods` | 2.4 | **missed** in one run |
 | swept DiLoCo over that fleet | 0.6 | not measured in turns |
 | the forty-job fleet; scarce | 0.95; 1.1 | **missed** in one run on a busy host; **missed,** earlier |
 | swept DiLoCo over it | 1.0; 1.05 | not measured |

@@ -88,8 +88,10 @@ JOBS = (
     # The tuner enters and leaves twins by itself.
     JobPlan("plain", (1, 0), {}, outcome="finished"),
     # A launch either twins or mirrors, so it takes two jobs to go through all kinds of step.
-    JobPlan("restless", (1, 1, 0), {"rest": True}, outcome="finished"),
-    JobPlan("roving", (2, 0), {"rest": True, "mirror": True}, outcome="finished"),
+    JobPlan("restless", (1, 1, 0), {"rest": True, "tolerance": 0.02}, outcome="finished"),
+    JobPlan(
+        "roving", (2, 0), {"rest": True, "mirror": True, "tolerance": 0.02}, outcome="finished"
+    ),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
 STREAMED_LANDINGS = "on-time", "split", "late"

@@ -11,6 +11,7 @@ from queue import Queue
 from threading import Thread
 
 import numpy as np
+import psutil
 import pytest
 import torch
 from torch import nn
@@ -460,3 +461,15 @@ def test_workers_that_share_their_cores_leave_no_threads_to_spin(
     monkeypatch.setattr(torch, "get_num_threads", lambda: threads)
     monkeypatch.setattr(os, "sched_getaffinity", lambda it: {*range(launchers_cores if it else 8)})
     assert room.passes_at_once() == passes
+
+
+def children_in_a_step(folder):
+    script, children = Script(folder), []
+    script.after = lambda _: children.extend(psutil.Process().children())
+    script.run(max_steps=1, pin=TWINS)
+    return len(children)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin is its worker's child")
+def test_a_script_has_no_child_that_it_did_not_start(tmp_path):
+    assert launch(tmp_path, partial(children_in_a_step, tmp_path)) == [(0, 0)]

@@ -125,7 +125,7 @@ def test_a_signal_stashes_the_steps_taken_alone(outage):
     assert steps_of(world, 0) == [*range(1, 61)] and len(steps_of(world, 0, 15, 35)) > 8
 
 
-def test_a_lone_pod_that_has_exited_is_not_awaited_and_its_stash_undoes_nothing(outage):
+def pre_empted_while_alone(outage):
     world = outage([0, 1, 2])
 
     def pre_empt():
@@ -134,6 +134,18 @@ def test_a_lone_pod_that_has_exited_is_not_awaited_and_its_stash_undoes_nothing(
 
     world.at(14, pre_empt)
     finish(world)
+    return world
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pod that has exited seems dead")
+def test_a_lone_pod_that_has_exited_is_awaited(outage):
+    world = pre_empted_while_alone(outage)
+    second = next(it for it in world.of(GenerationEntered) if it.generation == 2)
+    assert second.after_step >= max(steps_of(world, 0, until=HEALED_AT))
+
+
+def test_the_stash_of_a_lone_pod_that_was_not_awaited_undoes_nothing(outage):
+    world = pre_empted_while_alone(outage)
     second, third = ({it.generation: it for it in world.of(GenerationEntered)}[n] for n in (2, 3))
     assert second.at < HEALED_AT + 5
     stashed = max(steps_of(world, 0, until=HEALED_AT))
