@@ -44,6 +44,19 @@ def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(
             rank = hop
 
 
+@given(layouts, st.sampled_from([1000, LARGE]), st.integers(0, 999), machine_counts)
+def test_any_worker_reaches_any_other_over_links_that_exist(pod_of, size, chunk, machines):
+    plan, draw = placed(pod_of, size, machines), random.Random(chunk)
+    for _ in range(100):
+        rank, target = draw.choices(plan.ranks, k=2)
+        for _ in range(3):
+            if rank != target:
+                hop = plan.next_hop(rank, target, chunk)
+                assert hop in plan.peers(rank) or len(plan.pods) == 1
+                rank = hop
+        assert rank == target
+
+
 @pytest.mark.parametrize("size", [65, 128, 500, 2048])
 def test_no_worker_of_a_wide_pod_hears_over_four_others_and_all_carry_about_the_same(size):
     plan, heard = Plan([0] * size, LARGE), Counter()

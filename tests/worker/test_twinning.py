@@ -183,3 +183,18 @@ def test_a_controller_of_0_5_1_is_offered_no_twinned_setting():
     assert landing in msgspec.json.encode(spec)
     assert landing not in msgspec.json.encode(spec.for_0_5_1())
     assert spec.permits(spec.for_0_5_1().default, None)
+
+
+@pytest.mark.parametrize("machines", ["aabbb c", "aaabb cccddd", "aaaabbb ccccdddd eeee"])
+def test_a_worker_with_no_lane_is_predicted_on_another_machine_of_its_pod(crossed, machines):
+    pods = [pod for pod, its in enumerate(machines.split()) for _ in its]
+    named = zip(places(pods), machines.replace(" ", ""), strict=True)
+    placements = [msgspec.structs.replace(it, machine=name) for it, name in named]
+    trainers = [Rounding(rank, len(pods), 4, values=VALUES) for rank in range(len(pods))]
+
+    async def main():
+        await asyncio.gather(*map(run_worker, placements, [pinned()] * len(pods), trainers))
+
+    asyncio.run(main())
+    assert all(not it.wrong and it.accumulated == [1, 2, 3, 4] for it in trainers)
+    assert max(crossed) < 1000 and not any(it.missed for it in trainers[0].commits)

@@ -9,7 +9,7 @@ Only gateways cross the spine. They relay for the owners, each for its own machi
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import chain, zip_longest
 from math import ceil
 
@@ -192,6 +192,7 @@ class Plan:
         self._sites, self._lanes = 1 if count % sites else sites, widest.lanes
         # Of a streaming pod's weights.
         self.shards = shard_count(gradient_bytes // 4)
+        self._peers = cache(self.peers)
 
     def pod(self, rank: int) -> Pod:
         return self.pods[self.pod_of[rank]]
@@ -252,7 +253,9 @@ class Plan:
 
     def next_hop(self, rank: int, target: int, chunk: int) -> int:
         if self.pod_of[rank] == self.pod_of[target]:
-            return target
+            # Not all workers of a pod are linked, but among several pods its head is with each.
+            is_linked = len(self.pods) == 1 or target == rank or target in self._peers(rank)
+            return target if is_linked else self.pod(rank).head
         gateway = self.gateway(rank, chunk)
         return self.gateway(target, chunk) if rank == gateway else gateway
 
