@@ -23,6 +23,7 @@ from cotune.worker.trainer import (
     Commit,
     Contribution,
     Fetch,
+    FetchOfPods,
     Sending,
     Snapshot,
 )
@@ -347,6 +348,25 @@ class StreamingModel(Model):
 
     async def snapshot(self, shard: int) -> bytes:
         return _packed(shard, replace(await self._settled(), pods=()))
+
+    async def lend_optimizer(self, part: int) -> list[bytes]:
+        await asyncio.sleep(self._world.network.delay())
+        return [_packed(part, self._committed)]
+
+    async def lend_united(self, fetch: FetchOfPods, snapshot: Snapshot | None) -> list[list[bytes]]:
+        state = await self._settled()
+        by_pod = {self._pod: state.moments} if self._pod in state.pods else {}
+        for part in range(self.shards):
+            for pod, packed in (await fetch(part)).items():
+                its = unpacked(bytes(packed))
+                if (packed[0], its.step, its.pod) != (part, state.step, pod):
+                    self.dropped.append(f"the optimizer of pod {pod}, as the pods united")
+                by_pod[pod] = its.moments
+        if lost := set(state.pods) - by_pod.keys():
+            self.dropped.append(f"the optimizers of pods {lost}, as the pods united")
+        self._world.transitions["took the mean of the pods' optimizers"] += 1
+        moments = _mixed(sorted(by_pod.items())) if len(by_pod) > 1 else state.moments
+        return [[_packed(n, replace(state, pods=(), moments=moments))] for n in range(Toy.shards)]
 
     async def snapshot_apart(self, shard: int) -> bytes:
         self._check_participants()

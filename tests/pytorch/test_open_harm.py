@@ -33,7 +33,6 @@ def exactly(recipe):
     return trained(EmulatedJob(recipe, SUMMED, SEED), recipe.budget)
 
 
-@fails("the drift's budget is fitted, and is no bound")
 def test_a_tolerance_holds_for_a_loss_that_is_still_falling_steeply(recipes):
     recipe = recipes("drift_recipes").SOFT_LABELS_HOTTER
     job = EmulatedJob(recipe, SUMMED, SEED, 4, max_steps=recipe.budget, tolerance=0.02)

@@ -23,6 +23,8 @@ ANY_STEP = -1
 Blob = bytes | memoryview
 # Gives a shard by its number. Others may be reading it too.
 Fetch = Callable[[int], Awaitable[Blob]]
+# Gives a part of each other pod's optimizer, by pod.
+FetchOfPods = Callable[[int], Awaitable[Mapping[int, Blob]]]
 
 
 class Unsavable(CotuneError):
@@ -362,6 +364,19 @@ class HasPodShard(Protocol):
         This pod's optimizer and distance are then taken from these, which are its own stash. That
         lacks a settling; or a landing, if it comes with its `unlanded_update`.
         """
+
+
+@runtime_checkable
+class Unites(Protocol):
+    """A trainer whose pods go back to one model with the mean of their optimizers."""
+
+    async def lend_optimizer(self, part: int) -> Sequence[Blob]:
+        """One of `shards` parts of this pod's. It lasts only until the state changes."""
+
+    async def lend_united(
+        self, fetch: FetchOfPods, snapshot: "Snapshot | None"
+    ) -> list[Sequence[Blob]]:
+        """All shared shards, or the `snapshot`'s, with that mean. This worker keeps its own."""
 
 
 @runtime_checkable

@@ -26,6 +26,7 @@ from cotune.torch.engines.plain import Alone
 from cotune.torch.generators import Generators
 from cotune.torch.job import Step
 from cotune.torch.kinds import Stepping, by_kind
+from cotune.torch.streaming import uniting
 from cotune.torch.streaming.norms import summarise
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.tally import Tally
@@ -164,7 +165,12 @@ class EmulatedJob:
     def _unite(self) -> None:
         if self._late is not None:
             self.finish()
-            self._late, shared = None, self.pods[0].learner.state.shared_shard()
+            first, *others = (pod.learner.state for pod in self.pods)
+            moments = {}
+            if uniting.can_average(first):
+                lent = {n: b"".join(uniting.lend_part(it, 0, 1)) for n, it in enumerate(others, 1)}
+                moments = uniting.mean_of_part(first, 0, 1, lent)
+            self._late, shared = None, b"".join(uniting.lend_united(first, moments, 1)[0])
             for pod in self.pods:
                 pod.streamed.reset()
                 with pod.turn():

@@ -80,7 +80,7 @@ class PodShards:
                 "lost, delete all such files, and the job resumes without what they held"
             )
         elif pods.can_average:
-            parts["optimizer"] = _mean(optimizers, pods.shares)
+            parts["optimizer"] = mean_of(optimizers, pods.shares)
         return [its["moves"] for its in saved.values()]
 
     def land(self, moves: Sequence[Mapping[int, Tensor]], latest: dict[int, Tensor] | None) -> None:
@@ -102,7 +102,7 @@ class PodShards:
         return others if pods.is_settled else set()
 
 
-def _mean(optimizers: Mapping[int, Any], shares: Mapping[int, float]) -> dict[str, Any]:
+def mean_of(optimizers: Mapping[int, Any], shares: Mapping[int, float]) -> dict[str, Any]:
     """So momentum passes each sample on at the weight that it would have had in its pod."""
     pods, state = sorted(shares), {}
     for number in sorted({number for pod in pods for number in optimizers[pod]["state"]}):

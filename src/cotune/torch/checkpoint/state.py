@@ -262,11 +262,16 @@ class TrainingState:
         self, wanted: Sequence[int], shards: int, stream: object, apart: bool = False
     ) -> dict[int, list[Blob]]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
+        return snapshots.parts(self.shared_tree(stream, apart, 0 in wanted), wanted, shards)
+
+    def shared_tree(
+        self, stream: object = None, apart: bool = False, with_header: bool = True
+    ) -> dict[str, Any]:
         tree = self._tree() | self.average.tree() | ({"stream": stream} if stream else {})
         tree |= (self.pod_shards.header(tree) if apart else {}) | self.slices.header(tree)
-        if 0 in wanted:
+        if with_header:
             tree |= {"digests": self.extra.digests(), **self._for_exports}
-        return snapshots.parts(tree, wanted, shards)
+        return tree
 
     def too_large(self) -> dict[str, int]:
         return {} if self.progress.parted else self.extra.too_large()

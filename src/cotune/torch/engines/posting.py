@@ -25,7 +25,7 @@ from cotune.torch.engines.start import AgreedStart
 from cotune.torch.kinds import by_kind
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
-from cotune.torch.streaming import pod_reports
+from cotune.torch.streaming import pod_reports, uniting
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.twins.twins import Twins
 from cotune.torch.update.updater import StepResult, Updating
@@ -40,6 +40,7 @@ from cotune.worker.trainer import (
     Commit,
     Contribution,
     Fetch,
+    FetchOfPods,
     Hooks,
     Sending,
     Snapshot,
@@ -294,6 +295,20 @@ class PostingTrainer(Hooks):
         return await self._call(
             lambda: lend([shard], self._shared_shards, stream())[shard], packs=True
         )
+
+    async def lend_optimizer(self, part: int) -> Sequence[Blob]:
+        return await self._call(partial(uniting.lend_part, self._learner.state, part, self.shards))
+
+    async def lend_united(
+        self, fetch: FetchOfPods, snapshot: Snapshot | None
+    ) -> list[Sequence[Blob]]:
+        state, moments = self._learner.state, uniting.Moments()
+        can_average = await self._call(partial(uniting.can_average, state))
+        for part in range(self.shards * can_average):
+            given = state, part, self.shards, await fetch(part)
+            moments |= await self._call(partial(uniting.mean_of_part, *given))
+        lend = partial(uniting.lend_united, state, moments, self._shared_shards, snapshot)
+        return await self._call(lend, packs=True)
 
     def keep_optimizer(self, is_so: bool) -> None:
         self._keeps_optimizer = is_so

@@ -184,6 +184,19 @@ class Inventory:
             return [{it for it in donors if can_make(it, n, self.slices)} for n in shared] + own
         return [donors] * len(shared) + own
 
+    def optimizer_sources(self, plan: Plan) -> dict[int, dict[int, int]]:
+        """For pods that unite, by pod: for each rank that fetches its optimizer, who gives that.
+
+        All go to the one donor, and only a gateway sends across the spine.
+        """
+        assert self.live
+        donor, found = min(self._donors(False)), dict[int, dict[int, int]]()
+        for pod in (it for it in self.live.pods if it != plan.pod_of[donor]):
+            holders = [rank for rank in plan.pods[pod].ranks if rank in self._live]
+            gateway = min(plan.gateways(pod), key=lambda rank: rank not in holders)
+            found[pod] = {donor: gateway} | ({} if gateway in holders else {gateway: holders[0]})
+        return found
+
     def carried(self, position: Position, stay_apart: bool, generation: int, pod: int) -> Held:
         """What the workers of a pod hold, once they have taken that state up."""
         live = self.live

@@ -209,6 +209,11 @@ class Rendezvous:
         if lagging := self._inventory.lagging(begin.carried):
             pieces = sources(plan, 0, set[int]().union(*lagging.values()))
 
+        live, optimizers = self._inventory.live, dict[int, dict[int, int]]()
+        if live and live.apart and (held := carried[self.pods[plan.lead]]) and not held.apart:
+            is_taken_up = held.shards is None  # Or else the job goes back to a copy.
+            optimizers = self._inventory.optimizer_sources(plan) if is_taken_up else {}
+
         takers, giver = set[int]().union(*givers), self.giver(begin)
         assert giver is not None
         moment = self._inventory.moment(begin.carried)
@@ -253,6 +258,7 @@ class Rendezvous:
                 has_rank_state=self._inventory.has_rank_state,
                 overrides=begin.overrides,
                 may_go_alone=may_go_alone,
+                optimizers={n: self._source(it.get(rank), rank) for n, it in optimizers.items()},
             )
 
         return {rank: start(rank) for rank in self.participants}

@@ -700,6 +700,9 @@ class Start(Message, frozen=True):
     overrides: Overrides = NO_OVERRIDES
     # If so, only the lead commits a step, or its pod might take one again that another has applied.
     may_go_alone: bool = False
+    # While pods unite, by each that has streamed: the relay with its optimizer, for the worker
+    # that takes their mean, and for a gateway that passes its pod's on.
+    optimizers: dict[int, Source | None] = {}
 
     @property
     def is_alone(self) -> bool:

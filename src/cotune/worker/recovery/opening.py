@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
@@ -17,6 +19,7 @@ from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.recovery import landing
 from cotune.worker.recovery.busy_script import Busy, BusyScript
 from cotune.worker.recovery.relay import Relay
+from cotune.worker.recovery.room import LARGE_BYTES
 from cotune.worker.recovery.shards import Shards
 from cotune.worker.recovery.staging import Staging
 from cotune.worker.trainer import (
@@ -30,6 +33,7 @@ from cotune.worker.trainer import (
     Streams,
     TakesRoom,
     TakesSnapshots,
+    Unites,
     Unsavable,
 )
 
@@ -61,9 +65,17 @@ class Opening:
         if checkpoint and isinstance(self._trainer, TakesRoom):
             self._trainer.has_checkpoint = True
         stored = checkpoint.shards if checkpoint and not carried else ()
-        resumed, pieces = asyncio.Event(), len(start.sources)
+        resumed, pieces, parts = asyncio.Event(), len(start.sources), self._trainer.shards
+        by_rank = [start.saved_parts] * self._placement.workers
+        by_part = [source for source in start.optimizers.values() for _ in range(parts)]
+        sources = *start.sources, start.landing, *by_rank, *by_part
+        of_pods, united = range(len(sources) - len(by_part), len(sources)), dict[int, Blob]()
 
         async def read(index: int) -> Sequence[Blob]:
+            if index in of_pods:
+                assert isinstance(self._trainer, Unites)
+                await resumed.wait()
+                return await self._trainer.lend_optimizer(of_pods.index(index) % parts)
             if index > pieces:  # One for each rank, as all of them may take long over the spine.
                 assert isinstance(self._trainer, HasOwnPart)
                 last = await shards.saved_parts()
@@ -84,18 +96,11 @@ class Opening:
             if not holds_it:
                 return [self._holdings.read_copy(index)]
             if unites:  # It restores that state itself, while others may still be reading.
-                return [await self._make(index, carried.position)]
+                return [united.pop(index, None) or await self._make(index, carried.position)]
             return await self._lend(index, carried.position, stays_apart)
 
-        by_rank = [start.saved_parts] * self._placement.workers
-        self.relay.start(
-            (*start.sources, start.landing, *by_rank),
-            read,
-            stored,
-            pacer,
-            self._slices and pieces - 2,
-            shards.machine,
-        )
+        slices = self._slices and pieces - 2
+        self.relay.start(sources, read, stored, pacer, slices, shards.machine, of_pods)
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
@@ -107,6 +112,7 @@ class Opening:
         unites = bool(holds_it and live and live.apart and not stays_apart)
         if carried and unites and not any(start.sources):
             await self.record_pod_weights(carried.position)
+            united |= await self._unite(dict(zip(start.optimizers, of_pods[::parts], strict=True)))
         resumed.set()
         if holds_it and (self._slices or not (unites or self._busy or any(start.sources))):
             return digest
@@ -129,6 +135,23 @@ class Opening:
         if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
             self._holdings.drop_copy()
         return digest
+
+    async def _unite(self, firsts: Mapping[int, int]) -> dict[int, Blob]:
+        """The shards that all are to take. `firsts` has the relay's number for each pod's parts."""
+        if not isinstance(self._trainer, Unites):
+            return {}
+
+        async def fetch(part: int) -> dict[int, Blob]:
+            found = await asyncio.gather(*(self.relay.get(it + part) for it in firsts.values()))
+            return dict(zip(firsts, found, strict=True))
+
+        lent = await self._trainer.lend_united(fetch, self._busy.snapshot if self._busy else None)
+        made = dict[int, Blob]()
+        while lent:  # Each goes straight to where the machine's other workers can map it.
+            parts, index = lent.pop(), len(lent)
+            made[index] = room = await self.relay.room_for(index, sum(map(len, parts)))
+            await _fill(room, parts)
+        return made
 
     def _go_back_to_snapshot(self) -> None:
         """A rank that returns has its own part from before an evaluation, so all repeat that."""
@@ -357,3 +380,12 @@ class Opening:
         shard = await self.relay.get(index)
         self._awaited -= 1
         return shard
+
+
+async def _fill(room: memoryview, parts: Sequence[Blob]) -> None:
+    arrays = [np.frombuffer(part, np.uint8) for part in parts]
+    copy = partial(np.concatenate, arrays, out=np.frombuffer(room, np.uint8))
+    if len(room) < LARGE_BYTES:
+        copy()
+    else:
+        await asyncio.to_thread(copy)

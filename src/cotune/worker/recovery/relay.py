@@ -86,12 +86,14 @@ class Relay:
         pacer: Pacer | None,
         slices: int = 0,
         machine: Collection[int] = (),
+        unkept: Collection[int] = (),
     ) -> None:
         """`read` gives a shard that has no source. `stored` is given if that is from the store.
 
-        `machine` has the ranks that share this worker's memory.
+        `machine` has the ranks that share this worker's memory. The `unkept` shards are for one
+        taker, so nobody holds them once they have passed.
         """
-        self._sources, self._read, self._stored = sources, read, stored
+        self._sources, self._read, self._stored, self._unkept = sources, read, stored, unkept
         self._pacer, self._meter = pacer, pacer and Meter(pacer)
         self._slices, self._machine, self._may_map = slices, machine, len(machine) > 1
         self._started.set()
@@ -106,7 +108,9 @@ class Relay:
 
     async def room_for(self, index: int, size: int) -> memoryview:
         """Where a shard is to arrive."""
-        is_for_all = len(self._machine) > 1 and not is_slice(index, self._slices)
+        if index in self._unkept:
+            return Room().take(size)
+        is_for_all = len(self._machine) > 1 and self._keeps(index)
         if is_for_all and size >= LARGE_BYTES and not self._room.is_ready_for(size):
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(use_huge_pages, (segment := Segment.create(size)).bytes)
@@ -118,8 +122,12 @@ class Relay:
         segment, room = self._segments.get(index, (None, None))
         return segment if segment and parts[0] is room else None
 
+    def _keeps(self, index: int) -> bool:
+        """No worker has room for all slices."""
+        return not (is_slice(index, self._slices) or index in self._unkept)
+
     async def _parts(self, index: int) -> Sequence[Blob]:
-        if is_slice(index, self._slices):  # None is kept, as no worker has room for all.
+        if not self._keeps(index):
             return await self._fetch(index)
         if index not in self._fetches:
             self._fetches[index] = self._tasks.start(self._fetch(index))
@@ -156,7 +164,7 @@ class Relay:
 
     async def _take(self, source: Source, index: int) -> Blob:
         ticket, rank = self._placement.ticket, self._may_map and f"{_FOR}{self._placement.rank}"
-        is_kept = source.far and not is_slice(index, self._slices)
+        is_kept = source.far and self._keeps(index)
         known = self._room.arrived.get(index, memoryview(b"")) if is_kept else None
         after = f"{_AFTER}{len(known)} {await _hash([known])}" if known else ""
         identity = f"{index}{after}{_FAR if source.far else rank or ''}"
