@@ -17,9 +17,12 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from rigs.explorer.exhaustive import Counterexample, visit
+from rigs.explorer.recorded import Schedule
 from rigs.explorer.round_model import RoundModel
 from rigs.explorer.schedule import Outcome, explore
 from rigs.explorer.switch_model import SwitchModel
@@ -41,13 +44,24 @@ MODELS = [
 ]
 
 
+def modes(options):
+    """The arguments of `explore` that are not at their defaults."""
+    kinds = {"has_rank_state": options.rank_state, "shares_memory": options.machines}
+    kinds |= {"mirrors": options.mirrors, "twins": options.twins, "grows": options.grows}
+    kinds |= {"rests": options.rests, "has_outages": options.outages, "is_patient": options.patient}
+    chosen = {name: True for name, is_so in kinds.items() if is_so}
+    return chosen | ({"marks_steps": False} if options.no_snapshots else {})
+
+
+def keep(options, outcome):
+    schedule = Schedule(outcome.seed, modes(options), outcome.faults)
+    with options.keep.open("ab") as file:
+        file.write(msgspec.json.encode(schedule) + b"\n")
+
+
 def run_schedule(options, seed):
     try:
-        kinds = {"has_rank_state": options.rank_state, "shares_memory": options.machines}
-        kinds |= {"marks_steps": not options.no_snapshots, "mirrors": options.mirrors}
-        kinds |= {"twins": options.twins}
-        kinds |= {"rests": options.rests, "has_outages": options.outages}
-        return explore(seed, **kinds, grows=options.grows, is_patient=options.patient)
+        return explore(seed, **modes(options))
     except Exception:
         return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
 
@@ -75,6 +89,7 @@ def main():
     parser.add_argument("--twins", action="store_true", help="most steps are twinned")
     parser.add_argument("--rests", action="store_true", help="in most steps, some pods rest")
     parser.add_argument("--outages", action="store_true", help="the whole spine goes down")
+    parser.add_argument("--keep", type=Path, help="add each failing schedule's faults to this file")
     parser.add_argument("--exhaustive", action="store_true")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--json", action="store_true")
@@ -91,6 +106,8 @@ def main():
             for outcome in pool.map(partial(run_schedule, options), seeds, chunksize=25):
                 seen += outcome.seen
                 breaches += [f"seed {outcome.seed}: {each}" for each in outcome.breaches[:1]]
+                if outcome.breaches and options.keep:
+                    keep(options, outcome)
             result = {
                 "schedules": len(seeds),
                 "seen": dict(sorted(seen.items())),

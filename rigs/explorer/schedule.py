@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import pairwise
 from math import inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from cotune.core.errors import CotuneError
 from cotune.history.check import check
@@ -18,6 +18,7 @@ from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.model import BUG, MISSING_FILE
 from rigs.explorer.network import CONTROLLER, STORE, Blocks
 from rigs.explorer.rank_state import judge_rank_state
+from rigs.explorer.recorded import Draws, Fault, Schedule
 from rigs.explorer.world import Worker, World
 
 # All that a worker may say when it has been replaced (W13), or comes too late for the end (W22).
@@ -33,13 +34,18 @@ class Faults:
     """Each method is one fault. All of them heal."""
 
     def __init__(self, world: World) -> None:
-        self._world, self._random = world, world.random
+        self._world, self._random = world, Draws(world.random)
         self.fired: Counter[str] = Counter()
 
-    def fire(self, name: str) -> None:
+    def fire(self, name: str, draws: list[Any] | None = None) -> None:
+        """It uses the `draws` that are there, and leaves there all that it has used."""
         self.fired[name] += 1
         self._world.faults.add(name)
+        self._random = Draws(self._world.random, draws or ())
         getattr(self, name)()
+        if draws is not None:
+            draws[:] = self._random.given
+        self._random = Draws(self._world.random)
 
     def _a_while(self) -> float:
         return self._random.choice([0.05, 0.5, 3, 8, 15]) * self._random.uniform(0.5, 1.5)
@@ -278,6 +284,13 @@ class Outcome(NamedTuple):
     # Each begins with the promise that was broken, or with "liveness" or "result".
     breaches: list[str]
     seen: Counter[str]
+    faults: Sequence[Fault] = ()
+
+
+def replay(schedule: Schedule, kinds: Sequence[str] = FAULTS, delays: int = 0) -> Outcome:
+    """`kinds` are the faults that there were as it was drawn."""
+    options: dict[str, Any] = schedule.options
+    return explore(schedule.seed, kinds, recorded=schedule.faults, delays=delays, **options)
 
 
 def explore(
@@ -295,7 +308,10 @@ def explore(
     rests: bool = False,
     twins: bool = False,
     has_outages: bool = False,
+    recorded: Sequence[Fault] = (),
+    delays: int = 0,
 ) -> Outcome:
+    """`recorded` faults replace those of the seed. Each number of `delays` gives other ones."""
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
     pods = draw.randint(1, min(workers, 4))
@@ -338,11 +354,15 @@ def explore(
             for rank in (it for it in range(workers) if draw.random() < share):
                 world.slips[rank] = {step, *world.slips.get(rank, ())}
     span = 1.5 * steps * (step_s + 3 * world.network.latency)
-    for _ in range(draw.randint(1, 14)):
-        world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
-
+    count = draw.randint(1, 14)
+    planned = [Fault(0.001 + draw.random() * span, draw.choice(kinds), []) for _ in range(count)]
     if has_outages:
-        world.at(draw.random() * span / 2, injector.fire, "spine_down")
+        planned.append(Fault(draw.random() * span / 2, "spine_down", []))
+    planned = [it._replace(draws=[*it.draws]) for it in recorded or planned]
+    for fault in planned:
+        world.at(fault.at, injector.fire, fault.name, fault.draws)
+    if delays:
+        world.random.seed(f"delays {delays} of schedule {seed}")
     if grows and workers > 2:
         world.elastic, world.extras = True, draw.randint(1, workers - 2)
         arrivals = sorted(draw.random() * 2 * span for _ in range(world.extras))
@@ -363,7 +383,7 @@ def explore(
         injector.fired["saved on the way out just before a divergence"] += 1
     elif not ended:
         breaches.append("liveness: the job did not end")
-    return Outcome(seed, breaches, injector.fired + _seen(world))
+    return Outcome(seed, breaches, injector.fired + _seen(world), sorted(planned))
 
 
 def _give_back(world: World, rank: int, seconds: float) -> None:

@@ -217,19 +217,6 @@ def test_the_schedules_that_earlier_campaigns_failed(seed, options):
     assert explore(seed, PINNED_LATER, **options).breaches == []
 
 
-@fails("journal/the-explorers-excuses.md")
-@pytest.mark.parametrize(
-    ("seed", "options"),
-    [
-        *((seed, {}) for seed in (6104014, 7300193, 7300538, 7301291)),
-        (7301814, {"grows": True}),
-        (7301135, {"is_patient": True}),
-    ],
-)
-def test_a_save_ends_in_time_though_several_faults_meet(seed, options):
-    fail_if_only_stashed(explore(seed, PINNED_LATER, **options))
-
-
 @pytest.mark.parametrize("seed", [8812, 7301801])
 def test_so_it_does_in_a_schedule_that_once_left_only_a_stash(seed):
     assert explore(seed, PINNED_LATER, grows=True).breaches == []

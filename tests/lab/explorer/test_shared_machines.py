@@ -21,5 +21,5 @@ def test_a_build_that_checks_no_stamp_is_caught(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(Slots, "check", lambda _: None)
         seed = next(seed for seed in range(300) if "misread" in str(outcome(seed).breaches))
-    _, breaches, seen = outcome(seed)
+    _, breaches, seen, _ = outcome(seed)
     assert breaches == [] and seen["shared reads: of memory that had changed"]

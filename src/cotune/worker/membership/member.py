@@ -300,7 +300,7 @@ class Member:
                     self._called.set()
                 case Wanted(ranks, since):
                     self._send(Given(batch_of(self._holdings.backups, ranks, since)))
-                case Start():
+                case Start() if self._has_answered(order.call):
                     channel.await_news(False)
                     self._begin(order)
                     led_by = order.participants[0]
@@ -475,12 +475,15 @@ class Member:
             self._step_s = generation.usual_step.seconds or self._step_s
         self._generation = None
 
+    def _has_answered(self, call: int) -> bool:
+        """If not, it has walked out since, or answered another lead, and has left those ports."""
+        return bool(self._call and self._present and self._call.call == self._present.call == call)
+
     def _begin(self, start: Start) -> None:
         generation = self._generation
-        if not self._call:  # It has just walked out.
-            return
-        assert generation and self._present and self._present.call == start.call
-        self._standing.on("start")
+        assert generation
+        if self._standing.allows("start"):
+            self._standing.on("start")
         if generation.training:  # It comes again after each reconnection.
             self._doubting.set()
         else:
