@@ -210,6 +210,8 @@ class Halted(Message, frozen=True):
 
     voted: int
     applied: int
+    # Once all of them have paused: the last step that any had begun to apply.
+    furthest: int | None = None
 
 
 class Arrived(Message, frozen=True):

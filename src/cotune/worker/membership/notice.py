@@ -17,6 +17,9 @@ class Notice:
         self.error: Exception | None = None
         # Its script has left its loop. Or it rests, and those of all that computed have.
         self.has_left = self.is_left_behind = False
+        # No signal has come, so nothing ends its process. It then waits for ranks that lag.
+        self.can_wait = False
+        self.awaits_others: Callable[[], bool] = bool
         self.on_change: Callable[[], None] = lambda: None
         self._on_released = on_released
 
@@ -32,7 +35,8 @@ class Notice:
     def given(self) -> bool:
         return self._signal.state != "none"
 
-    def give(self) -> None:
+    def give(self, can_wait: bool = False) -> None:
+        self.can_wait = can_wait and not self.waits
         self._signal.on("give")
         self.on_change()
 

@@ -39,6 +39,14 @@ class BusyScript:
     def snapshot(self) -> Snapshot | None:
         return self._script.claim_snapshot() if self._script else None
 
+    def patience_s(self, can_save: bool) -> float:
+        """How long a signal's save waits for a live rank. `can_save`: it could do without it."""
+        return _PATIENT_SHARE * self._grace if can_save else self._longest_wait_s
+
+    @property
+    def has_whole_step(self) -> bool:
+        return not self._script or self._is_back or self._has_left or bool(self.snapshot())
+
     def may_stay_away(self, start: Start) -> bool:
         """Only from a generation that saves, and in which this rank need load nothing."""
         live, carried = self._holdings.live, start.carried
