@@ -13,6 +13,7 @@ from lightning.pytorch.utilities.combined_loader import _shutdown_workers_and_re
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
+from cotune.lightning.checkpoint_files import CheckpointFiles
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
 from cotune.lightning.meeting import Meeting
 from cotune.lightning.rewriting import rewriting_checkpoints
@@ -40,7 +41,7 @@ class FitLoop(_FitLoop):
         super().__init__(trainer, trainer.min_epochs, trainer.max_epochs)
         self.epoch_loop = StepLoop(trainer, trainer.min_steps, trainer.max_steps)
         self.job: TrainerAdapter | None = None
-        self._options = options
+        self._options, self._forgets_lost_best = options, options.pop("forget_lost_best", False)
         self._loader_states: LoaderStates | None = None
         self._restored_options: Options = []
         # Callbacks have heard it begin, but not end; maybe in another process.
@@ -56,7 +57,8 @@ class FitLoop(_FitLoop):
         """The job resumes the loaders."""
 
     def join(self) -> None:
-        self.open_epoch, self.trainer_state = None, SavedTrainerState(self.trainer)
+        self._files = CheckpointFiles(self.trainer, self._forgets_lost_best)
+        self.open_epoch, self.trainer_state = None, SavedTrainerState(self.trainer, self._files)
         self.epoch_loop.measured_epoch, self.epoch_loop.counted_in = -1, None
         self.epoch_loop.first_counts = self.epoch_loop.counts()
         self.tallies = Tallies(self.trainer)
@@ -72,6 +74,8 @@ class FitLoop(_FitLoop):
             self.held.callback(_shutdown_workers_and_reset_iterator, loader)
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
+        if self.trainer_state.was_restored:
+            self._files.take_up()
         self.epoch_loop.max_steps = self.job.max_steps or self.max_steps
         self._fix_options(self.job)
         if self.job.progress.step or self.trainer_state.was_restored:
@@ -220,6 +224,7 @@ class FitLoop(_FitLoop):
         )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.around_updates(steps.before_update, bool))
+        self.held.enter_context(self._files.marking())
         if trainer_state.was_restored:
             self.held.enter_context(rewriting_checkpoints(trainer))
         steps.meeting = Meeting(job.workers if job.has_group else 1)
@@ -240,7 +245,9 @@ class FitLoop(_FitLoop):
                 trainer_state.outdate()
                 if trainer.received_sigterm:
                     raise terminated(job)
-        self._end_epoch()
+        with self._files.marking():
+            self._end_epoch()
+        self._files.finish(trainer_state.was_restored)
         self.on_run_end()
 
     def _space_validations(self, size_ratio: float) -> None:

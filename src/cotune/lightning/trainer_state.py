@@ -16,6 +16,7 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import CotuneError, InputError
+from cotune.lightning.checkpoint_files import CheckpointFiles
 from cotune.torch.adapter import has_own_hook
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.parts import ModelPart
@@ -31,8 +32,8 @@ _HELD = "the job's tensor"
 class SavedTrainerState:
     """Make it while the trainer holds any checkpoint that the script gave to `fit`."""
 
-    def __init__(self, trainer: Any) -> None:
-        connector = trainer._checkpoint_connector
+    def __init__(self, trainer: Any, files: CheckpointFiles) -> None:
+        connector, self._files = trainer._checkpoint_connector, files
         self._trainer, self._weights_only = trainer, connector.weights_only
         self._own_step: int | None = connector._loaded_checkpoint.get("global_step")
         # Until the hooks that begin training have run, callbacks may have nothing to save.
@@ -95,6 +96,7 @@ class SavedTrainerState:
                 "step": trainer.global_step,
                 "checkpoint": self._pack(checkpoint, is_whole),
                 "is_whole": is_whole,
+                "files": self._files.state_dict(),
                 "should_stop": trainer.should_stop,
                 "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
                 "is_validating": loop.epoch_loop.is_validating,
@@ -113,6 +115,7 @@ class SavedTrainerState:
         is_latest = self._latest and snapshots.pack(saved) == snapshots.pack(self._latest)
         if is_latest and (not self.has_begun or saved["epoch"][0] == loop.open_epoch):
             return  # Nothing has happened since, so there is no resume for hooks to hear of.
+        self._files.load_state_dict(saved.get("files"))
         # At any other time, the script's may be from before a validation or the epoch's end.
         has_stopped = saved["should_stop"] and not saved.get("is_validating")
         if not self.has_begun and has_stopped and saved.get("step", -1) == self._own_step:
@@ -209,6 +212,7 @@ class SavedTrainerState:
             )
         trainer, model = self._trainer, ModelPart(self._trainer.lightning_module)
         connector, weights = trainer._checkpoint_connector, deepcopy(model.state_dict())
+        self._files.claim(checkpoint)
         connector._loaded_checkpoint = self._counters = checkpoint
         with nullcontext() if is_whole else self._without("on_load_checkpoint"):
             call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)

@@ -34,6 +34,11 @@ from cotune.torch.update.rates import Rates
 T = TypeVar("T")
 
 WHOLE_MODEL = "every worker must hold the whole model, unless the script calls `fully_shard` on it"
+LOST_BEST = (
+    "the best model so far was saved as {}, which rank 0's disk lacks, and the cluster's "
+    "checkpoint only names it. Copy it into {}, and keep that on a disk that lasts. If it is lost, "
+    "pass cotune={{'forget_lost_best': True}} to choose among the models that are still to come"
+)
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
 

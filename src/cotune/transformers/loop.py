@@ -19,6 +19,7 @@ from cotune.torch.checkpoint.own_state import COMPLETIONS, REFERENCE
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.loader_processes import Evaluations
 from cotune.torch.tools import swapped
+from cotune.transformers.best_checkpoint import BestCheckpoint
 from cotune.transformers.completions import Completions
 from cotune.transformers.passes import Passes
 from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState
@@ -45,6 +46,8 @@ class Loop:
     ) -> None:
         self._trainer, self._model, self._checkpoint = trainer, model, checkpoint
         self._trainer_state = SavedTrainerState(trainer, resumes=bool(checkpoint))
+        options = {**options}
+        self._best = BestCheckpoint(trainer, options.pop("forget_lost_best", False))
         args, state, scheduler = trainer.args, trainer.state, trainer.lr_scheduler
         self._accumulation = args.gradient_accumulation_steps
         _, self._epoch_steps, *_, self._epoch_batches, _ = trainer.set_initial_training_values(
@@ -78,6 +81,7 @@ class Loop:
             own={"flops": Flops(trainer, self._trainer_state), "evaluations": self._evaluations},
             **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
+        self._trainer_state.job = self.job.ticket.job if self.job.ticket else ""
         if any(it.__module__.startswith("trl.") for it in type(trainer).__mro__):
             self.job.cannot_mirror = "TRL's trainers gather their metrics in every pass"
         follow_accelerate(self.job, trainer.accelerator, prepared, loader, "ddp_broadcast_buffers")
@@ -116,15 +120,19 @@ class Loop:
             with self.job.repeatable():
                 return on_save(*arguments)
 
-        def save_held(*arguments: Any, **options: Any) -> Any:
+        def save_held(*arguments: Any, **options: Any) -> None:
             with self._ending(), self.job.repeatable():
-                return save(*arguments, **options)
+                if not self._best.is_written():
+                    save(*arguments, **options)
+                    self._best.note_save()
 
         held.enter_context(swapped(handler, on_log=hear_log, on_save=hear_save))
         held.enter_context(
             swapped(self._trainer, _evaluate=evaluate_held, _save_checkpoint=save_held)
         )
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
+        if self._trainer_state.was_restored:
+            self._best.take_up(self._trainer_state.is_same_job)
         self._trainer.state.max_steps = self.job.max_steps
         if not self._checkpoint:  # That has its own. Ratios are of steps as `global_step` counts.
             self._trainer.state.compute_steps(self._trainer.args, self.job.max_steps)
@@ -163,6 +171,7 @@ class Loop:
                 self._train(step)
         self._end_steps()
         self._end_epoch()
+        self._best.finish(trainer_state.was_restored)
 
     def _follow_evaluations_loaders(self) -> None:
         trainer, stock = self._trainer, self._trainer.get_eval_dataloader

@@ -1,7 +1,6 @@
 """What a trainer notes down as it trains, for the job's checkpoints."""
 
 import json
-import os
 from collections import Counter
 from dataclasses import fields
 from typing import Any
@@ -24,6 +23,8 @@ class SavedTrainerState:
     def __init__(self, trainer: Any, resumes: bool) -> None:
         self._trainer, self._resumes = trainer, resumes
         self.has_begun = self.was_restored = False
+        # Its name; and whether that is the checkpoint's, which a fork's is not.
+        self.job, self.is_same_job = "", False
         # A callback has asked to stop before the last step.
         self.stops = False
         # For a log that a save left due: the step of the last, and the ranks' mean loss since.
@@ -51,7 +52,7 @@ class SavedTrainerState:
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
         saved = {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
         log = json.dumps([self.grad_norm, self.rate], default=_plain)
-        return saved | {"unended": self.unended, "log": log}
+        return saved | {"unended": self.unended, "log": log, "job": self.job}
 
     def load_state_dict(self, saved: Any) -> None:
         self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
@@ -84,8 +85,7 @@ class SavedTrainerState:
         if not self.has_begun:
             # A stop was a pause, unless the run has converged and nobody asks to go on.
             self.stops &= not self._resumes and any(map(_has_converged, self._callbacks().values()))
-            if not os.path.isdir(trainer.state.best_model_checkpoint or os.curdir):
-                trainer.state.best_model_checkpoint = None
+            self.is_same_job = saved.get("job", self.job) == self.job
         self.was_restored = True
         stoppers = (
             it for it in self._callbacks().values() if isinstance(it, EarlyStoppingCallback)
