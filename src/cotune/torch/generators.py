@@ -2,7 +2,7 @@
 
 import ctypes
 import random
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from operator import methodcaller
@@ -66,8 +66,15 @@ class Generators:
     def seeding(self, seed: int, without: tuple[str, ...] = ()) -> "Seeding":
         return Seeding([it for name, it in self._all.items() if not name.startswith(without)], seed)
 
-    def capture(self) -> States:
-        return {name: _read(it) for name, it in self._all.items()}
+    @property
+    def names(self) -> KeysView[str]:
+        return self._all.keys()
+
+    def name_of(self, generator: object) -> str | None:
+        return next((name for name, it in self._all.items() if it is generator), None)
+
+    def capture(self, names: Iterable[str] | None = None) -> States:
+        return {name: _read(self._all[name]) for name in (self._all if names is None else names)}
 
     def restore(self, states: States) -> None:
         if not states.keys() <= self._all.keys():
@@ -101,7 +108,15 @@ class Generators:
     def branches(self, states: States, label: int) -> States:
         """For each state another, whose numbers have nothing to do with its own."""
         known = self._by_own_names(states).items()
-        return {name: self.from_seed(mix(state, label))[name] for name, state in known}
+        return {name: _from_seed(self._all[name], mix(state, label)) for name, state in known}
+
+
+def _from_seed(generator: Any, seed: int) -> bytes:
+    undo = _undoing(generator)
+    _seed(generator, seed)
+    state = _read(generator)
+    undo()
+    return state
 
 
 class Seeding:

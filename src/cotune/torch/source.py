@@ -6,10 +6,13 @@ from contextlib import AbstractContextManager, nullcontext
 from copy import deepcopy
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
+import msgspec
+
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.dealing import Deal
 from cotune.torch.generators import Generators, Seeding, States, helpers_of, mix, parts_of
+from cotune.torch.likeness import Comparison, Likeness
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
@@ -59,6 +62,7 @@ class Source(ABC, Generic[Batch]):
     deal: Deal
     _rank: int
     _generators: Generators
+    comparison: Comparison
     # How the names of those begin that draw the order.
     _of_order: tuple[str, ...] = ()
 
@@ -213,7 +217,7 @@ class Source(ABC, Generic[Batch]):
 
     def start(self, epochs: int | None, evenly: bool) -> None:
         """Refuses data that could not be resumed over so many epochs, or be shared `evenly`."""
-        return
+        self.comparison.start()
 
     def close(self) -> None:
         return
@@ -293,7 +297,7 @@ class OwnData(Source[None]):
             )
         self._reader, self._place, self.workers = reader, [*worker[:2]], worker.workers
         self._generators = worker.generators(parts_of(reader, "data"))
-        self._rank = worker.rank
+        self._rank, self.comparison = worker.rank, Comparison(self._generators, worker.workers)
         # What a checkpoint gave waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
         self._mark: Mapping[str, Any] | None = None
@@ -324,7 +328,8 @@ class OwnData(Source[None]):
         if held := self._loaded or self._mark:
             return held
         reader = None if self._reader is None else deepcopy(self._reader.state_dict())
-        return {"place": self._place, "generators": self._generators.capture(), "reader": reader}
+        state = {"place": self._place, "generators": self._generators.capture(), "reader": reader}
+        return state | {"likeness": msgspec.msgpack.encode(self.comparison.likeness)}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         if state and (state["reader"] is None) != (self._reader is None):
@@ -355,9 +360,14 @@ class OwnData(Source[None]):
         return nullcontext()
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
-        states = saved["generators"]
+        states, packed = saved["generators"], saved.get("likeness")
+        likeness = msgspec.msgpack.decode(packed, type=Likeness) if packed else Likeness()
         if saved["place"][0] != self._place[0]:  # A new rank must not draw another's batches.
-            states = self._generators.branches(states, mix(self._place, position))
+            starts = self.comparison.likeness.starts
+            alike = (n for n in likeness.verdicts if likeness.is_alike(n, starts, False))
+            shared = {name: states[name] for name in alike if name in states}
+            states = self._generators.branches(states, mix(self._place, position)) | shared
+        self.comparison.take_verdicts(likeness)
         # A state that the reader has split anew outranks the generators that it held before.
         if is_resplit := saved["place"][1] != self.workers:
             self._generators.restore(states)

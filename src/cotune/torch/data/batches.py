@@ -25,6 +25,7 @@ from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset,
 from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.data.tape import Tape
 from cotune.torch.generators import States, mix, parts_of
+from cotune.torch.likeness import Comparison
 from cotune.torch.source import Batch, Part, Source, Worker
 
 
@@ -69,6 +70,7 @@ class Batches(Source[Batch]):
         self._generators = Worker(rank, workers, seed, [*others]).generators(parts)
         self.generators = self._generators
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
+        self.comparison = Comparison(self._generators, workers)
 
         self.reader = reader = Reader(loader, self._generators, data_order, named)
         self._indexed, self._loading = reader.is_indexed, reader.loading
@@ -223,6 +225,7 @@ class Batches(Source[Batch]):
         return self.reader.without_loader(named)
 
     def start(self, epochs: int | None, evenly: bool) -> None:
+        super().start(epochs, evenly)
         self.reader.refuse_unchecked(epochs)
         if (
             evenly
@@ -378,6 +381,7 @@ class Batches(Source[Batch]):
             self._draws,
             self._next_opening,
             self._loading.processes if self._loading else Processes(),
+            likeness=self.comparison.likeness,
             **self.reader.saved(self._draws),
         )
 
@@ -452,8 +456,18 @@ class Batches(Source[Batch]):
         mark, theirs = Bookmark.unpack(packed), Bookmark.unpack(later["bookmark"])
         mark.catch_up(theirs, self._generators, loaded["step"], opens=not position)
         if self._indexed:  # A stream's processes come to where they were as it is read again.
-            mark.processes = Processes()
+            mark.processes = self._borrow_processes(theirs, mix(self._rank, loaded["step"]), False)
         return mark.freeze()()
+
+    def _alike_in(self, mark: Bookmark) -> States:
+        return mark.alike_with(self._rank, self._origins, self.comparison.likeness)
+
+    def _borrow_processes(self, mark: Bookmark, label: int, is_mid_epoch: bool) -> Processes:
+        """From another rank. Of a dealt stream, that one used no batch of this one's."""
+        if not self._loading or (self._dealt and not self._indexed):
+            return mark.processes
+        is_alike = self._generators.name_of(self._loading.seeder) in self._alike_in(mark)
+        return mark.processes.lent(label, is_alike, reopens=is_mid_epoch and not self._indexed)
 
     def _can_go_on(self, epoch: int, position: int) -> bool:
         """Whether the open order serves the state that was loaded, with no replay."""
@@ -493,7 +507,7 @@ class Batches(Source[Batch]):
             self._mark = self._opening = None
             if (mark := Bookmark.unpack(packed)).layout.rank != self._rank:
                 # It has missed steps, which moved on the generators that all ranks hold alike.
-                self._generators.restore(mark.seeded_alike(self._origins))
+                self._generators.restore(self._alike_in(mark))
 
     def _begin_step(self, position: int, before: Bookmark | None) -> None:
         """`before` is given if nothing has been drawn since."""
@@ -516,7 +530,9 @@ class Batches(Source[Batch]):
             return self._take_up_format_1(epoch, position)
         apart = set()
         if mark.layout.rank != self._rank:
-            apart = mark.lend(self._generators, self._origins, self._rank)
+            label = mix(self._rank, epoch, position)
+            mark.processes = self._borrow_processes(mark, label, position > 0)
+            apart = mark.lend(self._generators, self._origins, self._alike_in(mark), label)
             own = self._generators.capture() if has_run else {}  # A process that lives keeps these.
             mark.generators |= {name: own[name] for name in apart & own.keys()}
         self.reader.admit(mark)
@@ -524,6 +540,7 @@ class Batches(Source[Batch]):
             assert mark.draws
             self._refit = self._split.refit(mark.layout, self._layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
+        self.comparison.take_verdicts(mark.likeness)
         self._generators.restore(mark.generators)
         return position
 

@@ -15,6 +15,7 @@ from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
 from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.generators import Generators, States, mix
+from cotune.torch.likeness import Likeness
 
 # What leads to a script's sampler, through whatever a library has wrapped it in.
 _TO_SAMPLER = re.compile(r"^loader\.(batch_)?sampler\b(\.(batch_|dataset\._)?sampler\b)*")
@@ -53,6 +54,7 @@ class Bookmark(msgspec.Struct):
     # Only 0.4.0 set these, for a dataset whose `set_epoch` builds on its earlier calls.
     told: list[Any] = []
     has_lost_told: bool = False
+    likeness: Likeness = msgspec.field(default_factory=Likeness)
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""
@@ -62,24 +64,28 @@ class Bookmark(msgspec.Struct):
     def unpack(cls, packed: bytes) -> "Bookmark":
         return msgspec.msgpack.decode(zlib.decompress(packed), type=cls)
 
-    def seeded_alike(self, origins: dict[str, int]) -> States:
-        """Its generators that began as those of a rank with these origins did."""
-        held = self.generators.items()
-        return {name: it for name, it in held if origins.get(name, -1) == self.origins.get(name)}
+    def alike_with(self, rank: int, origins: dict[str, int], own: Likeness) -> States:
+        """Its generators that stand for that rank's too."""
+        likeness, starts = self.likeness, own.starts
+        if not (likeness.starts and starts):  # Up to 0.6.0 there were only the origins.
+            likeness, starts = Likeness(self.origins), origins
+        held, was_compared = self.generators.items(), rank < self.layout.workers
+        return {name: it for name, it in held if likeness.is_alike(name, starts, was_compared)}
 
-    def lend(self, generators: Generators, origins: dict[str, int], rank: int) -> set[str]:
+    def lend(
+        self, generators: Generators, origins: dict[str, int], alike: Collection[str], label: int
+    ) -> set[str]:
         """Adapts it to a rank that saved none; returns the generators that it cannot give back.
 
-        Those that the script seeded alike on both ranks stay alike, and the others stay apart.
+        Those that are `alike` on both ranks stay so, and the others get new numbers.
         """
-        apart = {name for name in self.generators if origins.get(name) != self.origins.get(name)}
+        known = self.generators.keys() & {*origins, *self.origins}
+        apart = known.difference(alike)
         # Those that `set_epoch` made, it will make again for this rank.
         self.generators = {name: it for name, it in self.generators.items() if name in origins}
         own = {name: self.generators[name] for name in apart & origins.keys()}
-        self.generators |= generators.branches(own, rank)
+        self.generators |= generators.branches(own, label)
         self.origins = origins
-        if apart & {"torch", "loader.generator"}:
-            self.processes = Processes()
         return apart
 
     def catch_up(self, later: "Bookmark", generators: Generators, step: int, opens: bool) -> None:
@@ -88,7 +94,8 @@ class Bookmark(msgspec.Struct):
         Those that were alike on both ranks stay alike, and the others get new numbers. `opens`: the
         next step begins an epoch, which only one of the two may have opened.
         """
-        alike = later.seeded_alike(self.origins).keys() & self.origins.keys() if opens else set()
+        shared = later.alike_with(self.layout.rank, self.origins, self.likeness)
+        alike = shared.keys() & self.origins.keys() if opens else set()
         if self.draws and later.draws:
             theirs = later.draws.opening, later.generators if opens else {}
             opening = self.draws.opening.items()
@@ -111,7 +118,7 @@ def with_own_paths(packed: bytes, workers: int, own: Collection[str]) -> bytes:
 
 
 def _renamed(held: Any, moves: Mapping[str, str]) -> Any:
-    if isinstance(held, Bookmark | Draws):
+    if isinstance(held, Bookmark | Draws | Likeness):
         return type(held)(**_renamed(msgspec.structs.asdict(held), moves))
     if isinstance(held, dict):
         return {moves.get(key, key): _renamed(it, moves) for key, it in held.items()}

@@ -17,6 +17,7 @@ from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 from torch.utils.data._utils import worker
 
 from cotune.torch.generators import Generators, Seeding, States, mix, parts_of
+from cotune.torch.likeness import hashes
 from cotune.torch.tensors.memory import raw
 from cotune.torch.tools import swapped
 
@@ -25,8 +26,30 @@ _COUNTS = "counts"
 _EPOCH = re.compile(r"_*(cur(rent)?_)?epoch(_?(count|counter|idx|index))?")
 _TURN, _OF_PROCESS = "turn", re.compile(r"(\d+): (.*)")
 
+# By generator, a hash of its state just after PyTorch and `worker_init_fn` had seeded a process.
+_Origins: TypeAlias = dict[str, int]
 # From a process: its number; its states now, as it began and as it opened a stream; and a batch.
-_Loaded: TypeAlias = tuple[int, States, States | None, States | None, Any]
+_Loaded: TypeAlias = tuple[int, States, States | None, States | None, _Origins, Any]
+
+
+class Loan(msgspec.Struct):
+    """Another rank's processes. Only a new process can tell which of its generators are alike."""
+
+    label: int
+    states: dict[int, States]
+    origins: dict[int, _Origins]
+
+    def states_for(
+        self, process: int, generators: Generators, origins: _Origins, is_stream: bool
+    ) -> States:
+        """Those that were seeded alike are the lender's, and the others get new numbers."""
+        theirs, began = self.states.get(process, {}), self.origins.get(process, {})
+        own, now = generators.capture(), hashes(theirs)
+        if is_stream:  # It is read again, with the seeds that it had if no epoch has moved them.
+            own = {name: it for name, it in own.items() if now.get(name, -1) != began.get(name)}
+        alike = {_COUNTS, *(name for name, _ in origins.items() & began.items())}
+        shared = {name: it for name, it in theirs.items() if name in alike}
+        return generators.branches(own, mix(self.label, process)) | shared
 
 
 class Processes(msgspec.Struct):
@@ -38,9 +61,19 @@ class Processes(msgspec.Struct):
     at_opening: dict[int, States] = msgspec.field(default_factory=dict)
     # The process that loads the next batch.
     turn: int = 0
+    origins: dict[int, _Origins] = msgspec.field(default_factory=dict)
+    # For the processes that have no states yet.
+    loan: Loan | None = None
 
     def copy(self) -> "Processes":
-        return Processes(self.seeding, dict(self.states), dict(self.at_opening), self.turn)
+        by_process = dict(self.states), dict(self.at_opening)
+        return Processes(self.seeding, *by_process, self.turn, dict(self.origins), self.loan)
+
+    def lent(self, label: int, seeder_is_alike: bool, reopens: bool) -> "Processes":
+        """For another rank, which may have used the first numbers of its own."""
+        fresh = bytes(raw(torch.Generator().manual_seed(label).get_state()))
+        loan = Loan(label, self.at_opening if reopens else self.states, self.origins)
+        return Processes(self.seeding * seeder_is_alike or fresh, turn=self.turn, loan=loan)
 
 
 def counting(loader: DataLoader[Any]) -> DataLoader[Any]:
@@ -188,7 +221,8 @@ class Loading:
         return map(self._note_process, batches) if self._loader.num_workers else batches
 
     def _note_process(self, loaded: _Loaded) -> Any:
-        process, self.processes.states[loaded[0]], first, at_opening, batch = loaded
+        process, states, first, at_opening, origins, batch = loaded
+        self.processes.states[process], self.processes.origins[process] = states, origins
         if first:
             self._first[process] = first
         if at_opening:
@@ -203,7 +237,7 @@ class Loading:
         collate = (counting(loader) if streams else loader).collate_fn
         hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
-        hooks.lasts = loader.persistent_workers
+        hooks.lasts, hooks.loan = loader.persistent_workers, processes.loan
         if streams:
             self._ends, hooks.ends = Pipe(duplex=False)
             self._open_end = hooks.ends  # Or else the pipe would end with these processes.
@@ -269,6 +303,7 @@ class _InProcess:
     # The process outlives the epoch, so no `set_epoch` reaches it, and it may count them itself.
     lasts: bool = False
     ends: Connection | None = None
+    loan: Loan | None = None
 
     def start(self, process: int) -> None:
         if self.user_start:
@@ -280,9 +315,14 @@ class _InProcess:
         self._seeding: Seeding | None = None
         _InProcess.running = self
         self._find_generators()
-        if self.first and saved.keys() - {_COUNTS, *self._generators.capture()}:
+        self._origins = hashes(self._generators.capture())
+        loan = None if saved else self.loan
+        if self.first and (loan or saved.keys() - {_COUNTS, *self._generators.names}):
             self.make_batch(fetch(info.dataset, self.first[0], self.is_batched))  # It makes them.
             self._find_generators()
+        if loan:
+            is_stream = isinstance(info.dataset, IterableDataset)
+            saved = loan.states_for(process, self._generators, self._origins, is_stream)
         self._after_decoy = self._generators.capture() | saved
         self._generators.restore(self._after_decoy)
         self._at_opening: States | None = None
@@ -338,7 +378,7 @@ class _InProcess:
             self.decoys = 0
         at_opening, self._at_opening = self._at_opening, None
         first = self._after_decoy if self._batches == 1 else None
-        return self._process, self._states(), first, at_opening, batch
+        return self._process, self._states(), first, at_opening, self._origins, batch
 
     def _find_generators(self) -> None:
         self._generators.add(parts_of((self._dataset, self.user_collate), "process"))
