@@ -49,11 +49,11 @@ So on two workers a twinned run equals a summed one to the bit, with dropout, wh
 | inherited descriptors | A file that is only read is opened again at its position. All others lead to `/dev/null`, so a pass may print and log. |
 | shared mappings | They are read-only. Small ones in `/dev` are copied instead, as a progress bar takes a lock in one. |
 | system calls | A seccomp allow-list: no opening to write, no socket, signal, lock or process. It is for x86-64 only, as nothing else could be tried. |
-| a named pipe, which is read like a file | An audit hook. Native code that opens one is not stopped. |
+| a named pipe, which is read like a file | The filter sends each `openat` to a handler that checks the file's type. An audit hook did that at first, and missed native code. |
 | the script's signal handlers | All signals are blocked over the fork, and the handlers are then reset. |
 | memory | No twin is forked unless every worker of the machine, and of each cgroup, could have one. The kernel ends a twin first. |
 
-The trial of other batch sizes had only the first two and an audit hook, and now shares all of this. Hooks of `os.register_at_fork` run before it, as in a loader's process.
+The trial of other batch sizes had only the first two and an audit hook, and now shares all of this. Hooks of the fork first ran before it, which [broke scripts](the-fork-in-one-call.md).
 A collective would hang in a twin, and trainers make some only to log. So there it returns at once. So does a `put` to a full queue, as TensorBoard's writer has no thread in a twin.
 Lightning's loggers and Accelerate's trackers are turned off there. A Hugging Face pass with a backward of its own, as TRL's has, needs all ranks' numbers of labels. A twin
 then begins after its worker's passes, and is given what those heard.
@@ -72,8 +72,8 @@ A twin was first an ordinary child. So a `SIGCHLD` handler heard each one end, a
 | **that, and the copy calls `fork` under a filter that makes it return 0** | Chosen. glibc then runs its hooks as in a child, with no second process. None runs in the worker, so all of the risk is a twin's, and costs only time. |
 
 The hooks that prepare for a fork now run where the other threads are gone. OpenBLAS's would wait for its threads to end, so it is first told that it has none. gRPC's does so too, and that of SciPy's FFT with several threads: such scripts
-took 20 s for five misses, and lost their twins. So after one copy has hung for five seconds, the later ones run no hooks. The script with gRPC then twinned every step. A pass that itself uses the threads of that FFT
-still hangs its twins. That is what this design costs. A twin is still listed in `/proc`, so `psutil` finds it. A thread reaps it at once, in case a script kills it and waits for it to be gone.
+took 20 s for five misses, and lost their twins. So after one copy has hung for five seconds, the later ones run no hooks. The script with gRPC then twinned every step. SciPy's FFT then runs on one thread
+in a twin. A pass that needs another such pool hangs its twins, which is what this design costs. A twin is still listed in `/proc`, so `psutil` finds it. A thread reaps it at once, in case a script kills it and waits for it to be gone.
 
 ## The end of twins
 

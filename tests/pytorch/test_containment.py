@@ -12,18 +12,21 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from types import SimpleNamespace
 
+import grpc
 import numpy as np
 import pytest
 import scipy.fft
 import torch
 from threadpoolctl import threadpool_limits
 
-from cotune.torch import containment
+from cotune.torch import containment, seccomp
 from tests.pytorch.launching import Launcher
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
@@ -32,6 +35,11 @@ LIBC = ctypes.CDLL(None)
 
 def read_the_pipe(at):
     os.read(os.open(at.folder / "pipe", os.O_RDONLY | os.O_NONBLOCK), 9)
+
+
+def read_the_pipe_natively(at):
+    pipe = LIBC.open(bytes(at.folder / "pipe"), os.O_RDONLY | os.O_NONBLOCK)
+    LIBC.read(pipe, ctypes.create_string_buffer(9), 9)
 
 
 def connect(at):
@@ -58,6 +66,7 @@ ACTS = {
     "take a lock": lambda at: at.lock.acquire(),
     "use a socket": lambda at: (os.write(at.near.fileno(), b"x"), os.read(at.far.fileno(), 9)),
     "read a named pipe": read_the_pipe,
+    "read a named pipe natively": read_the_pipe_natively,
     "connect": connect,
     "signal": lambda at: os.kill(os.getppid(), signal.SIGUSR1),
     "run a program": lambda at: subprocess.run(["touch", at.folder / "new"], check=False),
@@ -100,8 +109,8 @@ def test_a_copy_changes_nothing(tmp_path, act):
 
 
 def test_a_copy_that_cannot_be_contained_runs_nothing(tmp_path, monkeypatch):
-    monkeypatch.setattr(containment, "_SET_MODE_FILTER", 99)
-    with pytest.raises(OSError, match="could not be contained"):
+    monkeypatch.setattr(seccomp, "program", lambda for_hooks: b"\xff" * 8)
+    with pytest.raises(containment.NoCopy, match="could not be contained"):
         in_a_copy((tmp_path / "new").touch, mmap.mmap(-1, 1))
     assert not os.listdir(tmp_path)
 
@@ -167,7 +176,7 @@ def kill_a_worker_whose_copy_is_in_a_hook():
 
     if not (worker := os.fork()):
         LIBC["__register_atfork"](hook := ctypes.CFUNCTYPE(None)(hang), None, None, None)
-        containment.fork()
+        containment.fork([writing], [np.frombuffer(report, np.uint8).ctypes.data])
         os._exit(bool(hook))
     os.close(writing)
     assert holds_soon(lambda: any(report[:]), 30)
@@ -187,12 +196,11 @@ def fork_beside_the_threads_of_an_fft():
     if not (copy := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
         report[0] = transform().any().item()
         os._exit(0)
-    is_done = holds_soon(lambda: report[0], 1)
+    is_done = holds_soon(lambda: report[0], 20)
     copy.kill()
     return is_done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pool has no threads there")
 def test_a_copy_has_scipys_threaded_fft(tmp_path):
     assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_the_threads_of_an_fft) == [1]
 
@@ -219,3 +227,152 @@ def test_an_open_file_with_no_position_does_not_prevent_a_copy():
     with open("/proc/self/ns/net", "rb", 0):
         assert in_a_copy(lambda: report.write(b"1"), report) == 0
     assert report[:] == b"1"
+
+
+def test_without_the_native_module_no_copy_is_made(monkeypatch):
+    monkeypatch.setattr(containment, "_IS_BUILT", False)
+    with pytest.raises(containment.NoCopy, match="not built"):
+        containment.fork()
+
+
+def test_a_copy_finalizes_other_threads_locals_to_no_effect(tmp_path):
+    local = threading.local()
+
+    def begin():
+        local.scratch = tempfile.TemporaryDirectory(dir=tmp_path)
+        local.log = (tmp_path / "log").open("w")
+        local.log.write("once")
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(begin).result()
+        assert in_a_copy(bool, mmap.mmap(-1, 1)) == 0
+        assert len(os.listdir(tmp_path)) == 2
+        thread.submit(lambda: (local.log.close(), local.scratch.cleanup())).result()
+    assert (tmp_path / "log").read_text() == "once"
+
+
+def fork_with_hooks_that_write(path):
+    with path.open("wb", 0) as file:
+        write, report = partial(file.write, b"!"), mmap.mmap(-1, 1)
+        hook = ctypes.CFUNCTYPE(None)(write)
+        LIBC["__register_atfork"](hook, None, hook, None)
+        os.register_at_fork(after_in_child=lambda: (write(), report.write(b"r")))
+        in_a_copy(bool, report)
+    return path.read_bytes(), report[:]
+
+
+def test_hooks_run_only_once_the_copy_is_contained(tmp_path):
+    work = partial(fork_with_hooks_that_write, tmp_path / "log")
+    assert Launcher(tmp_path, "ddp", workers=1).run(work) == [(b"", b"r")]
+
+
+def fork_beside_grpc():
+    containment._PATIENCE_S = 1.0
+    server, echo = grpc.server(ThreadPoolExecutor(1)), lambda it, _: it
+    methods = {"echo": grpc.unary_unary_rpc_method_handler(echo)}
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("log", methods)])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    with grpc.insecure_channel(f"127.0.0.1:{port}") as channel:
+        call, report = partial(channel.unary_unary("/log/echo"), timeout=20), mmap.mmap(-1, 1)
+        call(b"before")
+        in_a_copy(lambda: report.write(b"!"), report)
+        answer = call(b"after")
+    server.stop(0).wait()
+    return report[:], answer
+
+
+def test_a_fork_leaves_the_originals_grpc_working(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_grpc) == [(b"!", b"after")]
+
+
+def test_no_thread_meets_a_lock_that_it_has_given_up(tmp_path):
+    is_done = threading.Event()
+
+    def lock_again_and_again():
+        while not is_done.is_set():
+            with (tmp_path / "data").open("ab") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                time.sleep(0.001)
+
+    with ThreadPoolExecutor(1) as thread:
+        locking = thread.submit(lock_again_and_again)
+        codes = [in_a_copy(bool, mmap.mmap(-1, 1)) for _ in range(5)]
+        is_done.set()
+    assert codes == [0] * 5 and not locking.exception()
+
+
+def test_a_copy_reads_a_mapped_file_and_keeps_no_lock_on_it(tmp_path):
+    (path := tmp_path / "data").write_bytes(b"bytes")
+    report = mmap.mmap(-1, 5)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if not (copy := containment.fork(addresses=[np.frombuffer(report, np.uint8).ctypes.data])):
+            report[:] = mapped[:]
+            time.sleep(600)
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert holds_soon(lambda: report[:] == b"bytes", 20)
+    finally:
+        copy.kill()
+
+
+def fork_with_a_signal_in_a_hook():
+    lock, heard = threading.Lock(), []
+
+    def handle(*_):
+        heard.append(lock.locked())
+        raise TimeoutError
+
+    def take_and_signal():
+        lock.acquire()
+        other.submit(signal.raise_signal, signal.SIGUSR1).result()  # Blocking it here is vain.
+        time.sleep(0.01)
+
+    signal.signal(signal.SIGUSR1, handle)
+    with ThreadPoolExecutor(1) as other:
+        other.submit(bool).result()
+        os.register_at_fork(before=take_and_signal, after_in_parent=lock.release)
+        with pytest.raises(TimeoutError):
+            in_a_copy(bool, mmap.mmap(-1, 1))
+    return heard
+
+
+def test_a_handler_runs_once_the_forks_locks_are_free_and_its_exception_comes_out(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_with_a_signal_in_a_hook) == [[False]]
+
+
+def fork_while_threads_come_and_go():
+    """From Python 3.13, such a thread waits for the fork's lock, and keeps the interpreter's."""
+    is_done = threading.Event()
+
+    def churn():
+        while not is_done.is_set():
+            (short := threading.Thread(target=time.sleep, args=[0.001])).start()
+            short.join()
+
+    faulthandler.dump_traceback_later(60, exit=True, file=sys.__stderr__)
+    (thread := threading.Thread(target=churn)).start()
+    codes = {in_a_copy(bool, mmap.mmap(-1, 1)) for _ in range(20)}
+    is_done.set()
+    thread.join()
+    return codes
+
+
+def test_a_fork_hangs_no_thread_that_begins_or_ends(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_while_threads_come_and_go) == [{0}]
+
+
+def fork_beside_openmp():
+    torch.set_num_threads(2)
+    tiny, report = torch.full([1 << 18], 1e-40), mmap.mmap(-1, 1)
+    tiny.mul(1.5)
+    torch.set_flush_denormal(True)  # On this thread, and on any that it starts from now on.
+    before = tiny.mul(1.5).view(torch.int32).count_nonzero().item()
+    in_a_copy(lambda: report.write_byte(int((tiny + torch.get_num_threads()).mean())), report)
+    return tiny.mul(1.5).view(torch.int32).count_nonzero().item() - before, report[0]
+
+
+def test_the_original_keeps_its_openmp_threads_and_the_copy_has_its_own(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=1).run(fork_beside_openmp) == [(0, 2)]

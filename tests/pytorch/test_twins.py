@@ -473,3 +473,30 @@ def children_in_a_step(folder):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin is its worker's child")
 def test_a_script_has_no_child_that_it_did_not_start(tmp_path):
     assert launch(tmp_path, partial(children_in_a_step, tmp_path)) == [(0, 0)]
+
+
+def raise_from_a_handler(folder, where):
+    def handle(*_):
+        raise TimeoutError
+
+    stock = getattr(twins.Process, where)
+
+    def signalled(*arguments):
+        signal.raise_signal(signal.SIGUSR1)
+        time.sleep(0.001)
+        return stock(*arguments)
+
+    before = signal.signal(signal.SIGUSR1, handle)
+    try:
+        with pytest.MonkeyPatch.context() as patch, suppress(TimeoutError):
+            patch.setattr(twins.Process, where, signalled)
+            Script(folder).run(max_steps=4, pin=TWINS)
+            return "swallowed"
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    return "raised"
+
+
+@pytest.mark.parametrize("where", ["__init__", "has_stirred"])
+def test_a_handlers_exception_does_not_pass_for_a_twins_failure(tmp_path, where):
+    assert launch(tmp_path, partial(raise_from_a_handler, tmp_path, where)) == [("raised",) * 2]

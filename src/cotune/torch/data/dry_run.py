@@ -21,7 +21,7 @@ def fork(patience_s: float) -> int | None:
     try:
         if copy := containment.fork():
             return copy.wait()
-    except OSError:
+    except containment.NoCopy:
         return FAILED
     _leave_at_any_error()
     signal.signal(signal.SIGALRM, signal.SIG_DFL)

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
+from cotune.torch.containment import holding_signals
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.buffers import Value
@@ -45,7 +46,10 @@ class _Forked:
 
 
 class Twins:
-    """A step is `begin` and `end` on the script's thread, and then `predict` in the step loop."""
+    """A step is `begin` and `end` on the script's thread, and then `predict` in the step loop.
+
+    On that thread signals are held back, or a handler's exception would pass for a twin's failure.
+    """
 
     def __init__(self, learner: Learner[Any]) -> None:
         self._learner = learner
@@ -70,6 +74,9 @@ class Twins:
 
         `moving` are the untrained weights that training changes. Passes `may_write` to any weights.
         """
+        return holding_signals(lambda: self._begin(setting, moving, may_write))
+
+    def _begin(self, setting: Setting, moving: Sequence[Tensor], may_write: bool) -> Twin | None:
         learner, progress = self._learner, self._learner.state.progress
         # Much of what a script changes between steps, it changes once an epoch.
         course = progress.epoch, learner.assignment.predicts, len(moving), may_write
@@ -114,7 +121,7 @@ class Twins:
         untold = {name: before[name] for name in needed if before[name] != self._told.get(name)}
         self._told |= untold | moved
         self._had_hints |= bool(untold)
-        self._start_ahead(room.passes_at_once())
+        holding_signals(lambda: self._start_ahead(room.passes_at_once()))
         hint = {name: before[name] for name in needed} if are_in_doubt else untold
         return (msgspec.msgpack.encode(hint) if hint else b"") if has_passed else _IDLE
 
