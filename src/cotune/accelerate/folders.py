@@ -41,10 +41,11 @@ class Folder:
         )
         partial.replace(_file(path, job.rank))
 
-    def can_replace(self, job: AcceleratorJob) -> bool:
-        """A job never starts from before its checkpoint."""
-        is_whole = self.note.get("progress") and list(self.note["layout"]) == _layout(job)
-        return bool(is_whole and self.note["progress"]["samples"] >= job.progress.samples)
+    def can_replace(self, job: AcceleratorJob, goes_back: bool) -> bool:
+        """A job starts from before its checkpoint only on the script's word."""
+        if not (self.note.get("progress") and list(self.note["layout"]) == _layout(job)):
+            return False
+        return goes_back or self.note["progress"]["samples"] >= job.progress.samples
 
     def move(self, job: AcceleratorJob) -> None:
         """To this folder's place."""

@@ -17,6 +17,7 @@ from accelerate.utils import gather_object
 from cotune.accelerate.copies import KINDS
 from cotune.accelerate.data import follow_accelerate, share_generators, unprepare
 from cotune.accelerate.folders import Folder
+from cotune.accelerate.hooks import StateHooks
 from cotune.accelerate.job import AcceleratorJob
 from cotune.accelerate.other_loaders import OtherLoaders, Reading
 from cotune.accelerate.place import Place
@@ -46,6 +47,7 @@ class Loop:
         self._epoch_changes = self._options.pop("epoch_changes", ())
         if not (isinstance(self._epoch_changes, Collection) and {*self._epoch_changes} <= {*KINDS}):
             raise InputError(f"epoch_changes must be a list of some of {KINDS}")
+        self._hooks = StateHooks(accelerator, self._options.pop("load_hooks", None))
         for name in "max_accumulation", "max_global_batch", "extra_training":
             is_blind = options.get(name) and _BUDGETS.isdisjoint(options)
             refuse(f"{name} with no budget", is_blind, _SAY_END)
@@ -74,6 +76,8 @@ class Loop:
         if not (self.loader is not None and self._accelerator._optimizers):
             raise InputError("prepare the model, its optimizer and the loader before resume()")
         self._resumes = bool(self.job or self._start())
+        if self._resume:
+            self._resume.require_no_hooks(self._hooks)
         return self._resume.tell(after_break) if self._resume else self._place
 
     def load_state(self, path: Path, load: Callable[[], object]) -> None:
@@ -87,13 +91,15 @@ class Loop:
             return
         job, self._resumes = self.job or self._start(), True
         folder = Folder.read(path, job.rank)
-        if all(gather_object([folder.can_replace(job)])):
+        goes_back = any(gather_object([self._hooks.need_folder]))
+        if all(gather_object([folder.can_replace(job, goes_back)])):
             self._stay(job)
             self._load(job, load)
             folder.move(job)
             self._await_script(job, folder)
         elif self._resume:
             self._resume.stale = folder
+            self._resume.require_no_hooks(self._hooks)
         else:
             has_place = folder.note or (path / "dl_state_dict.bin").exists()
             why = "the job cannot follow its place. Launch as many workers, or load only its model"
@@ -176,6 +182,7 @@ class Loop:
         return is_over
 
     def _require_place(self, job: AcceleratorJob, resume: Resume, skipped: int) -> None:
+        resume.require_no_hooks(self._hooks)
         why = resume.refusal(skipped, self.loader.use_stateful_dataloader)
         if why and resume.stale and not resume.is_told and not resume.is_owed_an_end:
             path = self._save_for_script(job, resume, resume.stale)

@@ -12,6 +12,7 @@ from accelerate.utils import gather_object
 from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.accelerate.folders import Folder
+from cotune.accelerate.hooks import StateHooks
 from cotune.accelerate.job import AcceleratorJob
 from cotune.accelerate.place import Place
 from cotune.core.errors import InputError
@@ -66,6 +67,11 @@ class Resume:
         self.is_told, self.after_break = True, after_break
         self._job.openings.begin_again(self.place.epoch)
         return self.place
+
+    def require_no_hooks(self, hooks: StateHooks) -> None:
+        """Call it on all ranks. Only a folder has what they keep."""
+        if not self._folder:
+            hooks.require_skippable(self._job.global_step, self.stale and self.stale.path)
 
     @property
     def has_place(self) -> bool:
