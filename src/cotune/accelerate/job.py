@@ -44,6 +44,8 @@ class AcceleratorJob(TrainerAdapter):
         own["registered"] = RanksObjects(self, self.registered)
         own["openings"] = self.openings = Openings()
         self.asks_to_mirror = bool(options.get("mirror"))
+        # Or else a mirrored step is by an operator's term, and the script may not bear it.
+        self.vouches_for_steps = self.asks_to_mirror or bool(options.get("pin"))
         given = {"iid_data": shuffles(prepared), **options}
         super().__init__(
             model,

@@ -24,6 +24,7 @@ NO_BACKWARD = (
     "call accelerator.backward for each training batch, before you fetch one of the next step; "
     "to read that loader for any other purpose, do so under torch.no_grad()"
 )
+_FETCHES_AHEAD = "the script fetches a batch before its last pass"
 
 
 class Steps:
@@ -39,6 +40,8 @@ class Steps:
         # Of those, the ones that the step leaves to the next.
         self._left_over = 0
         self.is_past_end = False
+        # None until a step of several batches has shown it.
+        self._fetches_ahead: bool | None = None
         self.unstepped: list[Optimizer] = []
         self._weight, self._update = 1, ExitStack()
         # Of the step's passes so far.
@@ -63,6 +66,8 @@ class Steps:
             self._accelerator.trackers = []
         job, skipped = self._job, self._job.epochs.skipped(self._job.progress.epoch)
         self._open(step)
+        if step.mirror.is_on and not self._can_mirror:
+            return self._decline(step)
         while (step := self.step or step).has_more or self.ahead:
             if not self.ahead:
                 batch = step.next_batch()
@@ -75,8 +80,10 @@ class Steps:
             else:
                 raise CotuneError(NO_BACKWARD)
             self.ahead += 1
+            if self.ahead > 1 or step.given > 1:
+                self._fetches_ahead = self._fetches_ahead or self.ahead > 1
             is_unsure = self.ahead > 1 and (step.mirror.is_on or job.asks_to_mirror)
-            refuse("mirror=True", is_unsure, "the script fetches a batch before its last pass")
+            refuse("mirror=True", is_unsure, _FETCHES_AHEAD)
             unseen = len(step.loaded) - self.ahead + 1
             self._loader.end_of_dataloader = not (unseen or job.data.more)
             note_place(self._loader, skipped + job.batches_done + _rows(step, unseen))
@@ -91,6 +98,25 @@ class Steps:
             raise CotuneError("all workers must have as many batches: leave even_batches on")
         self.step = None
         job.note()
+
+    @property
+    def _can_mirror(self) -> bool:
+        is_single = self._accelerator.gradient_accumulation_steps == 1
+        is_safe = self._fetches_ahead is False or (is_single and self._fetches_ahead is None)
+        return is_safe or self._job.vouches_for_steps
+
+    def _decline(self, step: Step[Any]) -> None:
+        """The script sees none of it, and it comes again as a plain sum."""
+        while step.has_more:
+            step.next_batch()
+            self._job.pass_over(count=1)
+        step.mirror.objects = True
+        if self._fetches_ahead:
+            step.mirror.refuse(_FETCHES_AHEAD)
+        step.commit()
+        self._job.buffers.undo()
+        self._job.holding.take_back_step()
+        self.step = None
 
     def _open(self, step: Step[Any]) -> None:
         job, own = self._job, self._accelerator.gradient_accumulation_steps
