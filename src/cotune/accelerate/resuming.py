@@ -71,7 +71,7 @@ class Resume:
     def require_no_hooks(self, hooks: StateHooks) -> None:
         """Call it on all ranks. Only a folder has what they keep."""
         if not self._folder:
-            hooks.require_skippable(self._job.global_step, self.stale and self.stale.path)
+            hooks.require_skippable(self._job.global_step, self.stale.path if self.stale else None)
 
     @property
     def has_place(self) -> bool:
