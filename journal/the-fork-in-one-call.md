@@ -30,9 +30,10 @@ Only the chosen ones were built. The others were turned down by reading.
 | named pipes | an audit hook | It missed native code. |
 | | **trap `openat`, and check the file's type** | Chosen. A twin's thread that blocks SIGSYS and opens a file ends the twin, which costs a miss. |
 | SciPy's FFT, whose hook waits for its threads | run that hook in the worker | No. OpenBLAS's has hung a worker so. |
-| | **one thread in a twin, by a public backend** | Chosen. The first fork of such a script still waits five seconds for the hook. |
+| | **one thread in a twin, by a public backend** | Chosen. The first fork of such a script waits half a second for the hook, as a copy that sleeps so long is given up. |
 
 ## Wrong guesses
 
 - LLVM's OpenMP, which conda-forge's PyTorch uses, was taken to need nothing, as it has a hook. That hook forgets `torch.set_num_threads`, so a twin had one thread where its worker had two. The tests on Python 3.13 showed it.
+- OpenBLAS was taken to let a copy say that it has no threads. NumPy's build of 0.3.34 hides that flag, so its hook hangs, and the copy then hung in a product. A copy that has run no hooks now uses one thread there. The tests on Python 3.15 showed it.
 - Replacing descriptors was taken to free their locks. A mapping keeps its descriptor's `flock` too, so a shared mapping of an open file is now made again. A private one is not, as it may hold written pages.

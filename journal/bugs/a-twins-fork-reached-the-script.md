@@ -18,4 +18,4 @@ Models found these, most of them from outside, in jobs with no option.
 
 **Fix.** [One native call](../the-fork-in-one-call.md) forks and contains the copy, for twins and for the trial of `resize_batches`.
 
-**Cost.** Both now need the compiled module. The worker's other threads stand still until the copy is contained. A signal's handler waits for the fork's end, which once in a launch takes five seconds if a library's hook hangs.
+**Cost.** Both now need the compiled module. The worker's other threads stand still until the copy is contained. A signal's handler waits for the fork's end, which once in a launch takes half a second longer if a library's hook hangs.

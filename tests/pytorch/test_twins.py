@@ -245,7 +245,7 @@ class ClampsItsWeights(Script):
 
 
 class MovesATeacher(Script):
-    misses, make_model, make_loader = 0, Taught, partial(points, 96)
+    misses, make_model, make_loader = 0, Taught, staticmethod(partial(points, 96))
 
 
 class CarriesAHiddenState(Script):

@@ -13,6 +13,7 @@ import re
 import signal
 import sys
 import threading
+import time
 from _signal import getsignal  # type: ignore[import-not-found]
 from array import array
 from collections.abc import Callable, Collection, Iterator
@@ -22,6 +23,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import torch
+from threadpoolctl import ThreadpoolController
 
 from cotune.torch import seccomp
 
@@ -39,7 +41,7 @@ except ImportError:
 
 T = TypeVar("T")
 
-_PATIENCE_S, _QUIET_S = 5.0, 0.25
+_PATIENCE_S, _QUIET_S, _ASLEEP_S, _LOOK_S = 5.0, 0.25, 0.5, 0.02
 _WAIT_FOR_CLONE = -1 << 31
 _SIGNALS = tuple(map(int, signal.valid_signals()))
 # A hook of `transport.segments` maps these again in the copy, as private memory.
@@ -143,7 +145,7 @@ def _fork(descriptors: Collection[int], addresses: Collection[int]) -> Copy | No
         copy = Copy(pid) if pid > 0 else None
         if trouble or not copy:
             raise NoCopy(trouble)
-        if (has_stirred := wait([reading], _PATIENCE_S)) and heard.read(1):
+        if (has_stirred := _stirs_soon(pid, reading)) and heard.read(1):
             return copy
     if has_stirred and copy.wait() == -signal.SIGKILL:
         raise NoCopy("the copy of the process was killed")
@@ -152,6 +154,19 @@ def _fork(descriptors: Collection[int], addresses: Collection[int]) -> Copy | No
         raise NoCopy("the copy of the process hung or ended in a hook of `os.register_at_fork`")
     _runs_hooks = False
     return _fork(descriptors, addresses)
+
+
+def _stirs_soon(pid: int, report: int) -> bool:
+    """A native hook that waits for threads sleeps for good, so that is not waited out."""
+    awake_at = began = time.monotonic()
+    while not wait([report], _LOOK_S):
+        now, is_asleep = time.monotonic(), False
+        with suppress(OSError):
+            is_asleep = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2][:1] == b"S"
+        awake_at = awake_at if is_asleep and _runs_hooks else now
+        if now > min(began + _PATIENCE_S, awake_at + _ASLEEP_S):
+            return False
+    return True
 
 
 def _handled_signals() -> list[int]:
@@ -170,7 +185,7 @@ def _loaded(name: str, maps: str) -> Iterator[ctypes.CDLL]:
 
 
 def _openblas_flags(maps: str) -> Iterator[int]:
-    """Each is true while that library has threads, for whose end its hook would wait."""
+    """Each is true while a library has threads, for which its hook would wait. Some hide it."""
     for library in _loaded("openblas", maps):
         with suppress(ValueError):
             yield ctypes.addressof(ctypes.c_int.in_dll(library, "blas_server_avail"))
@@ -199,7 +214,10 @@ def _mend_pools(openmp: Collection[ctypes.CDLL], torch_threads: int) -> None:
     # LLVM's has one, which forgets the number of threads.
     if torch.get_num_threads() != (wanted := torch_threads if openmp or _runs_hooks else 1):
         torch.set_num_threads(wanted)
-    if not _runs_hooks and (fft := sys.modules.get("scipy.fft")):
+    if _runs_hooks:
+        return
+    ThreadpoolController().select(internal_api="openblas").limit(limits=1)
+    if fft := sys.modules.get("scipy.fft"):
         fft.set_global_backend(_OneThreadFft)
 
 
