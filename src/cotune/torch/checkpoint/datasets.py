@@ -1,6 +1,8 @@
 """Tells datasets apart. It reads no sample, as that may be slow, or change the dataset."""
 
 import os
+import subprocess
+import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -30,6 +32,12 @@ _TICK_S = 0.01
 _LIBRARIES = {"builtins", "torch", "datasets", "accelerate", "transformers", "cotune"}
 # In place of a path.
 OF_ALL = "all"
+_READER = """
+import os, sys
+file, length, most, stride = os.open(sys.argv[1], os.O_RDONLY), *map(int, sys.argv[2:])
+for place in range(0, length, stride):
+    sys.stdout.buffer.write(os.pread(file, min(most, length - place), place))
+"""
 
 
 class File(NamedTuple):
@@ -152,12 +160,13 @@ def files(data: object) -> dict[str, File]:
 
 
 def _sampled(path: Path, length: int) -> str:
-    hasher = xxhash.xxh32(str(length).encode())
-    with path.open("rb") as file:
-        for place in range(0, length, max(length // _ITEMS, _BYTES)):
-            file.seek(place)
-            hasher.update(file.read(min(_BYTES, length - place)))
-    return hasher.hexdigest()
+    """Another process reads it, as closing the file here would drop the script's locks on it."""
+    numbers = map(str, (length, _BYTES, max(length // _ITEMS, _BYTES)))
+    command = [sys.executable, "-I", "-S", "-c", _READER, str(path.resolve()), *numbers]
+    read = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+    if read.returncode or read.stderr:
+        raise OSError(f"cannot read {path}: {read.stderr.decode(errors='replace')}")
+    return xxhash.xxh32_hexdigest(str(length).encode() + read.stdout)
 
 
 def _held(path: str, holder: object, value: Any, depth: int) -> Iterator[tuple[str, object, Any]]:
