@@ -1,7 +1,11 @@
 """The stash's files."""
 
 import asyncio
+import errno
+import fcntl
 import os
+import stat
+import threading
 from unittest import mock
 
 import pytest
@@ -150,3 +154,30 @@ def test_its_folders_are_synced_once_the_last_shard_has_its_name(tmp_path, monke
     shards = set(tmp_path.rglob("*.stash"))
     for folder in min(shards).parents[:3]:
         assert named[folder.stat().st_ino] == shards
+
+
+def test_writers_with_no_locks_never_share_a_file(tmp_path, monkeypatch):
+    def no_locks(*_):
+        raise OSError(errno.ENOSYS, "Function not implemented")
+
+    synced, both_have_written = [], threading.Barrier(2, timeout=20)
+
+    def fsync(descriptor):
+        if stat.S_ISREG((status := os.fstat(descriptor)).st_mode):
+            synced.append(status.st_ino)
+            both_have_written.wait()
+
+    async def make(_):
+        return b"a shard" * 10**5
+
+    async def together():
+        state = Stashed((1, 7), (1, 7), 1)
+        return await asyncio.gather(
+            *(stash(tmp_path, it).keep(state, False, make) for it in (0, 1))
+        )
+
+    monkeypatch.setattr(fcntl, "flock", no_locks)
+    monkeypatch.setattr(os, "fsync", fsync)
+    assert asyncio.run(together()) == [True, True] and len(set(synced)) == 2
+    assert loaded(tmp_path).shards == [b"a shard" * 10**5]
+    assert [path.suffix for path in tmp_path.glob("*/*")] == [".stash"]

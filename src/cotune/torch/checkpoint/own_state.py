@@ -130,7 +130,7 @@ def _misfits(tree: Any, part: Any) -> set[str]:
 
 def check_loadable(shards: Sequence[Blob], rank: int) -> int:
     """As far as can be told without loading. Gives the number of workers that saved it, or 0."""
-    tree, parts = snapshots.unpack(shards)
+    tree, parts = snapshots.unpack(shards, only_reads=True)
     if misfits := _misfits(tree, _tree_of(parts.get((step := tree["progress"]["step"], rank)))):
         raise refuse_differing_state(misfits)
     return int(first_part(parts, step).get("workers", 0))

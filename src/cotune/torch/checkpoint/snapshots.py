@@ -178,7 +178,7 @@ def for_own_update(shard: Blob) -> Blob:
     return np.frombuffer(shard, np.uint8).data if is_shared else shard
 
 
-def _tensors_of(shard: Blob) -> dict[str, Tensor]:
+def _tensors_of(shard: Blob, only_reads: bool = False) -> dict[str, Tensor]:
     """The library would copy all of it, for which a job that waits for this worker has no time."""
     if isinstance(shard, bytes):
         return safetensors.torch.load(shard)
@@ -200,7 +200,7 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
         # With a base, it would look as if the script held a view, and so could never be moved.
         view = view.reshape(layout[name]["shape"]).detach()
         # Loading copies weights into memory that the job has already.
-        tensors[name] = view if _is_weight(name) or name in kept else view.clone()
+        tensors[name] = view if only_reads or _is_weight(name) or name in kept else view.clone()
     return tensors
 
 
@@ -243,14 +243,17 @@ def own_parts_in(shard: Mapping[str, Tensor] | bytes) -> dict[tuple[int, int], b
 
 
 def unpack(
-    shards: Sequence[Blob], of_slices: Mapping[str, Tensor] = {}
+    shards: Sequence[Blob], of_slices: Mapping[str, Tensor] = {}, only_reads: bool = False
 ) -> tuple[Any, dict[tuple[int, int], bytes]]:
-    """The state that all ranks share, and their own parts by step and rank."""
+    """The state that all ranks share, and their own parts by step and rank.
+
+    `only_reads`: nothing will keep its tensors, so none is copied.
+    """
     tensors = dict(of_slices)
     own_parts: dict[tuple[int, int], bytes] = {}
     shared_shards, of_pods = 0, {}
     try:
-        for shard in map(_tensors_of, shards):
+        for shard in (_tensors_of(it, only_reads) for it in shards):
             if found := own_parts_in(shard):
                 own_parts |= found
             elif place := pod_of(shard):

@@ -46,7 +46,7 @@ def unpack(packed: Blob) -> Arrivals:
     return Arrivals([Piece(*each) for each in due], shares, (), by_pod, *fields[3:])
 
 
-def pack_stash(shards: Sequence[bytes], update: bytes) -> list[bytes]:
+def pack_stash(shards: Sequence[Blob], update: bytes) -> list[Blob]:
     """In parts, so that none is copied."""
     files = [*shards, update]
     return [np.array([len(files), *map(len, files)], _SIZE).tobytes(), *files]

@@ -193,7 +193,7 @@ class Opening:
             # An opening that was cut short has left it the same step, under an earlier position.
             return [*found, None] if is_anothers and (self._has_rank_state or self._busy) else found
         if start.has_stashed_part:
-            own = trainer.part_in(self._holdings.stash.shards[-1], rank)
+            own = trainer.part_in(bytes(self._holdings.stash.shards[-1]), rank)
         elif alone := self._holdings.stash.own_part_of(start.progress):
             own = trainer.part_in(alone, rank)
         elif is_anothers and carried and saved and saved.step == carried.position[1]:

@@ -8,13 +8,15 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import mmap
 import os
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from urllib.parse import quote
+from uuid import uuid4
 
 import msgspec
 import xxhash
@@ -61,10 +63,14 @@ class Folder:
     async def labels(self) -> list[Label]:
         return await asyncio.to_thread(lambda: [label for label, _ in self._files()])
 
-    async def read(self, label: Label) -> bytes:
-        def read() -> bytes:
+    async def read(self, label: Label) -> Blob:
+        """It is mapped, so that a machine holds it once, and can page it out."""
+
+        def read() -> Blob:
             with self._file(label).open("rb") as file:
-                header, shard = msgspec.json.decode(file.readline(), type=_Header), file.read()
+                header = msgspec.json.decode(file.readline(), type=_Header)
+                whole = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+                shard = memoryview(whole)[file.tell() :]
             if xxhash.xxh3_64_intdigest(shard) != header.digest:
                 raise OSError(f"{file.name} is damaged")
             return shard
@@ -76,32 +82,37 @@ class Folder:
 
         def write(shard: Blob) -> None:
             header = _Header(FORMAT, label, xxhash.xxh3_64_intdigest(shard))
-            file.truncate(0)
-            file.writelines([msgspec.json.encode(header) + b"\n", shard])
-            file.flush()
-            os.fsync(file.fileno())
-            with contextlib.suppress(FileNotFoundError):
-                partial.replace(final)
-                self._sync()
+            # A file of its own, as the lock may not hold, or only on one machine of a volume's.
+            partial = final.with_suffix(f".{uuid4().hex}.partial")
+            try:
+                with contextlib.suppress(FileNotFoundError):
+                    with partial.open("xb") as file:
+                        file.writelines([msgspec.json.encode(header) + b"\n", shard])
+                        file.flush()
+                        os.fsync(file.fileno())
+                    partial.replace(final)
+                    self._sync()
+            finally:
+                partial.unlink(missing_ok=True)
 
         final = self._file(label)
-        partial = final.with_suffix(".partial")
+        turn = final.with_suffix(".partial")
         self._path.mkdir(0o700, parents=True, exist_ok=True)
         try:
-            file = partial.open("ab")
+            lock = turn.open("ab")
         except FileNotFoundError:
             return
-        with file:
+        with lock:
             with contextlib.suppress(OSError):  # Not every file system has locks.
                 try:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 except BlockingIOError:
                     return
             try:
                 if not final.exists() and (shard := await make()):
                     await asyncio.to_thread(write, shard)
             finally:
-                partial.unlink(missing_ok=True)
+                turn.unlink(missing_ok=True)
 
     async def remove(self, is_outdated: Callable[[Stashed], bool]) -> None:
         def remove() -> None:
@@ -191,7 +202,7 @@ class Stash:
         # What an earlier launch has left, until a generation has begun.
         self.found: Stashed | None = None
         self.has_own_part, self.workers = False, 0
-        self.shards: list[bytes] = []
+        self.shards: Sequence[Blob] = []
         # The newest last shard that this rank has left, be it of no whole state.
         self._own_part: tuple[Stashed, bytes] | None = None
         # A streaming pod's update for the next step, if it has left one. Its index is the next.
@@ -225,7 +236,7 @@ class Stash:
         if own_parts:
             label = own_parts[max(own_parts)]
             with contextlib.suppress(OSError, msgspec.DecodeError):
-                self._own_part = label.state, await folder.read(label)
+                self._own_part = label.state, bytes(await folder.read(label))
         for state in sorted(by_state, key=self._merit, reverse=True):
             labels = by_state[state]
             is_bad = state in self._useless or state.progress in self.unsound
@@ -245,7 +256,7 @@ class Stash:
                 continue
             update = b""
             with contextlib.suppress(KeyError, OSError, msgspec.DecodeError):
-                update = await folder.read(labels[state.shards])
+                update = bytes(await folder.read(labels[state.shards]))
             self.found, self.shards, self.update = state, shards, update
             self.has_own_part = labels[state.shards - 1].rank == self._rank
             return
