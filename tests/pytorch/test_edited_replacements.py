@@ -117,8 +117,23 @@ def script_with_state(folder, seed):
 
 
 def test_another_order_is_refused_though_the_job_goes_back_to_its_start(launch, tmp_path):  # noqa: F811
-    with pytest.raises(RuntimeError, match="another seed"):
-        steps_of_replacement(launch, tmp_path, script_with_state, (0,), (1,), asked=0)
+    """It ends only itself, and the job goes on with the next replacement."""
+    workers = [launch.start(rank, script_with_state, tmp_path, 0) for rank in (0, 1)]
+    try:
+        while not (tmp_path / "trains").exists():
+            time.sleep(0.05)
+        workers[1].kill()
+        workers.append(launch.start(1, script_with_state, tmp_path, 1))
+        with pytest.raises(RuntimeError, match="another seed"):
+            workers[2].result()
+        (later := tmp_path / "later").mkdir()
+        (later / "stop").touch()
+        workers.append(launch.start(1, script_with_state, later, 0))
+        again, steps = workers[3].result(), workers[0].result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert again[0] == 1 and steps[-len(again) :] == again
 
 
 class Passes:
@@ -157,19 +172,3 @@ def test_one_rank_alone_may_pass_state_and_the_others_do_not_go_on_without_it(la
         for worker in workers:
             worker.kill()
     assert again[0] == 1 and steps[-len(again) :] == again
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the others knew the order")
-def test_the_replacement_with_another_order_ends_too(launch, tmp_path):  # noqa: F811
-    workers = [launch.start(rank, script_with_state, tmp_path, 0) for rank in (0, 1)]
-    try:
-        while not (tmp_path / "trains").exists():
-            time.sleep(0.05)
-        workers[1].kill()
-        workers.append(launch.start(1, script_with_state, tmp_path, 1))
-        workers[0].process.join()
-        workers[2].process.join(2)
-        assert workers[2].process.exitcode is not None
-    finally:
-        for worker in workers:
-            worker.kill()

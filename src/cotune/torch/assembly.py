@@ -112,7 +112,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         Slices(gradients.parameters, pod.place, pod.size, foreign, present) if pod else None,
         describe(model, options.tokenizer),
     )
-    return Learner(
+    learner = Learner(
         rank=rank,
         workers=workers,
         batches=data.source,
@@ -126,6 +126,8 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         state=state,
         goal=options.goal,
     )
+    learner.mirror.lockstep = pod.group if pod and pod.shards_model else None
+    return learner
 
 
 def make_spec(

@@ -3,10 +3,10 @@
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import filterfalse
+from itertools import filterfalse, islice
 from operator import attrgetter
 from typing import Any, Generic
 
@@ -71,6 +71,8 @@ class Offer(msgspec.Struct, omit_defaults=True):
     # At the start, a digest of data that the script may have left unsplit.
     doubted: int | None = None
     seed: int = 0
+    # At the start, the order that all ranks stride through, if its giver knows of one.
+    order: int = 0
 
     def pack(self) -> bytes:
         is_empty = not (self.buffers or self.next_opening or self.seed) and self.doubted is None
@@ -155,6 +157,8 @@ class Learner(Generic[Batch]):
     # The state of PyTorch's global generator as the script began its loop.
     origin: bytes = b""
     replica: OptimizerReplica = field(init=False)
+    # A digest of the data and its order as the job began, if this process was there.
+    first_data: int = 0
     # The step after which the generation began.
     _opened_at: int = 0
     gauges: Gauges = field(default_factory=Gauges)
@@ -337,7 +341,8 @@ class Learner(Generic[Batch]):
                 self.mirror.refuse(_WRITES)
         ends = self.ends_together and self.state.progress.finished
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
-        self.mirror.objects |= ends and self.mirror.is_on  # Only a sum shows whether all ranks end.
+        # Only a sum shows whether all ranks end. And no later step could carry another pod's word.
+        self.mirror.objects |= self.mirror.is_on and (ends or self._awaits_word)
         objects = self.mirror.objects or self.resizer.objects
         votes = more, self.asks_to_stop, self.claims_target, objects
         sums = count, loss, micro_batches, samples
@@ -352,7 +357,9 @@ class Learner(Generic[Batch]):
         samples: int,
         started: float,
         setting: Setting,
+        are_finite: Mapping[int, bool],
     ) -> Contribution:
+        """`are_finite` is of the losses of its micro-batches, by their numbers."""
         tally, offer = self.account(count, loss, micro_batches, samples)
         self.state.confirm_recipe()
         if setting.form and micro_batches:
@@ -373,6 +380,7 @@ class Learner(Generic[Batch]):
             measure(0.0, 0.0)
         # A faulty worker's replicas are no peers of it, so a plain sum must judge this step.
         self.mirror.objects |= self.mirror.is_on and self.outliers.leaps(baseline, sizes)
+        sound, spoiled = (int(count > 0), ()) if finite else self._shares(are_finite)
         tally = msgspec.structs.replace(
             tally,
             objections=tally.objections or self.mirror.objects,
@@ -384,6 +392,7 @@ class Learner(Generic[Batch]):
             written=spread(mix(self.buffers.unshared_writes())),
             churn=np.array([self._churn.untold], np.float32),
             edits=np.array([self.updater.edits.has_turned], np.float32),
+            verdicts=np.array([sound, len(spoiled)], np.float32),
             used=self.gradients.used,
         )
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
@@ -395,7 +404,22 @@ class Learner(Generic[Batch]):
             load=self.resizer.load,
             leads_word=word,
             needs_all=self.asks_to_stop or self.mirror.objects,
+            offers_for=self.mirror.first_place,
+            spoiled_places=spoiled if self.mirror.is_on else (),
         )
+
+    def _shares(self, are_finite: Mapping[int, bool]) -> tuple[int, tuple[int, ...]]:
+        """Of a sum that is not finite: how many ranks' batches in it were sound, and whose not.
+
+        This worker may have made the passes of ranks that are absent, resting or mirrored.
+        """
+        turns = islice(self.batches.deal.turns(self.rank), max(are_finite, default=-1) + 1)
+        owners = {own: number % self.workers for own, (number, _) in enumerate(turns)}
+        ranks = {number: owners.get(number, self.rank) for number in are_finite}
+        spoiled = {ranks[number] for number, is_so in are_finite.items() if not is_so}
+        if not spoiled:  # Only a gradient was not finite, and the sum does not show whose.
+            return 0, (self.rank,)
+        return len({*ranks.values()} - spoiled), tuple(sorted(spoiled))
 
     def heed(self, spec: JobSpec) -> None:
         """Keeps the checks that the job's terms call for. All workers change them at one step."""
@@ -494,6 +518,8 @@ class Learner(Generic[Batch]):
             self.replica.check_votes(tally.replica)
         if len(tally.order) and workers > 1:
             self._order.observe(digits_agree(tally.order, workers))
+        elif len(tally.order) and self.workers > 1:
+            self._order.assume()
         if not digits_agree(tally.fingerprint, workers):
             unsent = [
                 str(name)
@@ -627,9 +653,12 @@ class Learner(Generic[Batch]):
         has_loss = math.isfinite(tally.loss)
         if not ((self.state.progress.finished or has_loss) and result.non_finite_ranks):
             return False
-        is_witnessed = result.applied or contributors(tally.sketch) > 0
+        # Streaming pods send each other no verdicts.
+        by_workers = contributors(tally.sketch), len(result.non_finite_ranks)
+        sound, spoiled = tally.verdicts.tolist() or by_workers
+        is_witnessed = result.applied or sound > 0
         # With no other batch to compare, the weights have as much for them as any last step's.
-        is_one_off = (has_loss or len(result.non_finite_ranks) == 1) and not self._was_spoiled
+        is_one_off = (has_loss or spoiled == 1) and not self._was_spoiled
         weights = self.gradients.parameters
         return (is_witnessed or is_one_off) and all(local(it).isfinite().all() for it in weights)
 
@@ -642,11 +671,13 @@ class Learner(Generic[Batch]):
             return None
         frozen, batches = filterfalse(is_sharded, self.gradients.frozen), self.batches
         buffers, seed = self.buffers.offer_all(frozen), mix(self.origin, self.state.stage)
-        return Offer(buffers, batches.offer(), batches.offer_doubted(), seed).pack()
+        data = batches.offer(), batches.offer_doubted()
+        return Offer(buffers, *data, seed, self._order.shared).pack()
 
     def adopt_start(self, packed: bytes) -> None:
         offer = Offer.unpack(packed)
         self._step_is_open, self._opened_at = False, self.state.progress.step
+        self._order.require(offer.order)
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
         self.batches.compare_doubted(None if self.leads else offer.doubted)
@@ -654,6 +685,8 @@ class Learner(Generic[Batch]):
         progress.seed = progress.seed or offer.seed
         if progress.position or not (progress.step and self.hooks_open_epochs):
             self.seek()
+        if not progress.step:
+            self.first_data = mix(self.batches.fingerprint, self.batches.order)
 
     def seek(self, assignment: Assignment | None = None) -> None:
         progress = self.state.progress

@@ -12,13 +12,14 @@ from operator import is_
 from typing import Any
 
 import numpy as np
+import torch.distributed as dist
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.gradients import Floats
 from cotune.torch import groups
 from cotune.torch.contents import digest
-from cotune.torch.generators import Seeding
+from cotune.torch.generators import Seeding, States, mix
 from cotune.torch.source import Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value
 from cotune.torch.tensors.notes import ABSENT
@@ -78,6 +79,8 @@ class Mirror:
         self.counters: set[int] = set()
         # Besides the model's modules, these have attributes that a pass may write to.
         self.holders: list[object] = []
+        # The workers whose passes wait for each other in collectives, as under FSDP2.
+        self.lockstep: dist.ProcessGroup | None = None
         self._seeding: Seeding | None = None
         self._shown = rank
         self.begin(Assignment((rank,)), 0, 0)
@@ -92,6 +95,9 @@ class Mirror:
         self._own = {self._rank} | (idle if self._rank == min({*lane} - idle, default=0) else set())
         self._turns = self._data.turns(epoch, position) if self.is_on else iter(())
         self._known: list[tuple[int, int]] = []
+        self._begins_at = epoch, position
+        # The names of the generators that all of `lockstep` hold alike, once a pass has asked.
+        self._alike: set[str] | None = None
         self._places = {self._rank: _Place()}
         self._sampled: Any = 0.0
         self._passed: set[int] = set()
@@ -121,9 +127,26 @@ class Mirror:
         self._places[place].passes += 1
         self._tables = [*self._buffers.tables(), *map(vars, self.holders)]
         self._seen = [*map(dict.copy, self._tables)]
+        alike = self._draws_of_row(number // len(self.lane))
         self._seeding = self._data.seeding(seed, "pass")
+        if alike:
+            self._data.set_states(alike)
         if place not in self._own:
             self.bar_collectives()
+
+    def _draws_of_row(self, row: int) -> States:
+        """A draw may choose a layer, so generators that a sharded pod holds alike must stay so."""
+        if not self.lockstep:
+            return {}
+        if self._alike is None:
+            own = {(name, mix(state)) for name, state in self._data.states().items()}
+            everyone = [own] * self.lockstep.size()
+            dist.all_gather_object(everyone, own, self.lockstep)
+            self._alike = {name for name, _ in own.intersection(*everyone)}
+        seeding = self._data.seeding(mix(self._data.deal.seed, *self._begins_at, row), "row")
+        states = self._data.states()
+        seeding.end()
+        return {name: state for name, state in states.items() if name in self._alike}
 
     def bar_collectives(self) -> None:
         """Until a pass begins or ends. One would give each pod its own values twice, or hang."""
@@ -157,9 +180,13 @@ class Mirror:
         new.swap_attributes()
         self._buffers.write(new.buffers)
 
+    @property
+    def first_place(self) -> int:
+        return min(self._passed, default=self._rank)
+
     def offer_buffers(self) -> Offered:
         """Those of the first place, as in any step. The script still sees its own rank's."""
-        first, offered = min(self._passed, default=self._rank), None
+        first, offered = self.first_place, None
         if first != self._rank and self._buffers.has_some:
             self._show(first)
             offered = self._buffers.offer_changes()

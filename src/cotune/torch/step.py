@@ -42,6 +42,8 @@ class SessionStep(Generic[Batch]):
         # Taken from the data, but not yet given to the script.
         self.loaded: deque[Batch] = deque()
         self._count = self._loss = 0.0
+        # By the number of each micro-batch that counted, whether its loss was finite.
+        self._are_finite: dict[int, bool] = {}
         # For this worker, unless the epoch ends sooner.
         self.micro_batches = engine.stepping(setting).open(setting)
         self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
@@ -127,6 +129,7 @@ class SessionStep(Generic[Batch]):
             return False
         self._count += count
         self._loss += loss
+        self._are_finite[self.given - 1] = math.isfinite(loss)
         self.mirror.count(count)
         return True
 
@@ -144,6 +147,7 @@ class SessionStep(Generic[Batch]):
         self.loaded.clear()
         self.taken = self._samples = 0
         self._count = self._loss = 0.0
+        self._are_finite.clear()
         self.gradients.begin(self.gradients.is_halved)
 
     def commit(self) -> StepResult:
@@ -168,9 +172,8 @@ class SessionStep(Generic[Batch]):
         self.mirror.end_pass()
         self.pass_writes.end()
         self._engine.end_backward()
-        contribution = learner.contribute(
-            self._count, self._loss, self.taken, self._samples, self._started, self.setting
-        )
+        sums = self._count, self._loss, self.taken, self._samples
+        contribution = learner.contribute(*sums, self._started, self.setting, self._are_finite)
         has_gradients = False
         with closing(self._engine.commit(contribution, self.setting)) as commit:
             while True:

@@ -80,16 +80,17 @@ def as_commit(verdict: Committed, ranks: Iterable[int]) -> Commit:
 
 
 def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Report) -> Ready:
+    giver = rank if own.offers_for is None else own.offers_for
     return Ready(
         stamp,
         digest,
         own.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-        () if own.finite else (rank,),
+        () if own.finite else own.spoiled_places or (rank,),
         report.finite,
         own.compute_s,
         report.codec_s,
         tuple(each for each in (report.transfer, own.transfer) if each),
-        None if own.offer is None else (rank, own.offer),
+        None if own.offer is None else (giver, own.offer),
         all_compute_s=own.compute_s,
         compute_and_spine_s=own.compute_s + report.spine_s,
         paces=((rank, own.pace),) if own.pace else (),

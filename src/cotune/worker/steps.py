@@ -433,6 +433,8 @@ class Generation:
     def _assign(self, orders: Orders) -> Assignment:
         mirrors, rank = orders.mirrors and self._plan.can_mirror, self._placement.rank
         ranks, lanes = self._plan.ranks, self._plan.counterparts_in_sum if mirrors else ()
+        if getattr(self._trainer, "pod_shards", 1) > 1:  # FSDP2 sums a pod in its ranks' order.
+            lanes = ()
         if orders.mirrors and self._is_alone:  # It makes the very passes of an unbroken run.
             ranks, mirrors = tuple(dict.fromkeys((*ranks, *range(self._placement.workers)))), True
         work = ranks, orders.quotas, self._plan.pod_of, orders.sizes

@@ -54,6 +54,10 @@ class Contribution(Struct, frozen=True):
     needs_all: bool = False
     # For the twins that predict this rank's gradient. It is seldom other than empty.
     hint: bytes = b""
+    # In a mirrored step it stands for other ranks: the one whose `offer` this is, and any whose
+    # losses were not finite.
+    offers_for: int | None = None
+    spoiled_places: tuple[int, ...] = ()
 
 
 class Assignment(Struct, frozen=True):
@@ -233,6 +237,11 @@ class Hooks(Protocol):
     def noise_share(self) -> float:
         """What the next step can bear, of the noise that the safe bound allows."""
         return 1.0
+
+    @property
+    def first_data(self) -> int:
+        """What all workers must have alike as a job begins, for some to rest; 0 if unknown."""
+        return 0
 
     @property
     def resizable(self) -> int:
@@ -480,7 +489,7 @@ class ChecksState(Protocol):
     def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
 
-    def check_loadable(self, shards: Sequence[bytes]) -> int:
+    def check_loadable(self, shards: Sequence[Blob]) -> int:
         """From any thread: how many workers saved them, or 0. Raises if none could load them."""
 
 

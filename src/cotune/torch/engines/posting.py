@@ -169,6 +169,10 @@ class PostingTrainer(Hooks):
         return self._learner.gradients.alternates
 
     @property
+    def first_data(self) -> int:
+        return self._learner.first_data
+
+    @property
     def resizable(self) -> int:
         return self._learner.resizer.resizable
 
@@ -445,7 +449,7 @@ class PostingTrainer(Hooks):
     def layout_of(self, shard: Blob) -> str:
         return snapshots.layout_of(shard) or ""
 
-    def check_loadable(self, shards: Sequence[bytes]) -> int:
+    def check_loadable(self, shards: Sequence[Blob]) -> int:
         return own_state.check_loadable(shards, self._learner.rank)
 
     async def resume(self) -> int:

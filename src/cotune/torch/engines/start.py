@@ -39,7 +39,8 @@ class AgreedStart:
             return None
         own, step = Offer.unpack(packed), self._learner.state.progress.step
         given = (self.is_loaded and self._agreed) or own
-        offer = _StartOffer(given.buffers, given.next_opening, own.doubted, own.seed, step)
+        of_data = own.doubted, own.seed, own.order
+        offer = _StartOffer(given.buffers, given.next_opening, *of_data, step)
         return msgspec.msgpack.encode(offer)
 
     def adopt(self, packed: bytes) -> None:

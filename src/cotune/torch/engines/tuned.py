@@ -250,9 +250,8 @@ class Tuned(Engine):
         digest, made = self._digest if is_ours else None, self._trainer.twins.copies
         copies = self._holding.begin_passes(may_write, digest, made)
         own_passes = setting.accumulation if learner.assignment.quotas else 0
-        if learner.mirror.is_on:
-            is_known = is_ours and not has_written
-            learner.mirror.weights = (is_known and self._digest) or learner.state.digest()
+        if learner.mirror.is_on:  # The last hash may lack a write that left no sign.
+            learner.mirror.weights = learner.state.digest()
         learner.pass_writes.begin(copies if is_ours else {}, own_passes)
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)

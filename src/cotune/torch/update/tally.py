@@ -1,4 +1,8 @@
-"""The short vector that a step sums over workers with no codec."""
+"""The short vector that a step sums over workers with no codec.
+
+In a mirrored or rested step only one pod's workers add to it. Its sums are still the whole batch's,
+but its votes and `spread`s say nothing of other pods, and one worker may stand for several ranks.
+"""
 
 from functools import cache, lru_cache
 from itertools import accumulate, pairwise
@@ -53,6 +57,8 @@ class Tally(Struct, frozen=True):
     churn: Floats = _NONE
     # One value: how many workers have seen their script turn the gradient, or their shard of it.
     edits: Floats = _NONE
+    # Two values: of the ranks' shares of the batch, how many were finite, and how many were not.
+    verdicts: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
 
@@ -64,7 +70,7 @@ class Tally(Struct, frozen=True):
 
     def pack(self) -> Floats:
         votes = self.replica, self.written, self.order
-        vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.edits
+        vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.edits, self.verdicts
         return np.concatenate([self.counts(), *vectors, self.used], dtype=np.float32)
 
     @classmethod
@@ -76,7 +82,7 @@ class Tally(Struct, frozen=True):
 @cache
 def _spans(norm_sketch: int) -> list[slice]:
     votes = REPLICA_VOTE, 2 * DIGITS, 2 * DIGITS
-    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1, 1
+    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1, 1, 2
     return [slice(*edges) for edges in pairwise([0, *accumulate(lengths), None])]
 
 

@@ -83,7 +83,10 @@ class Rendezvous:
     @property
     def awake_pods(self) -> frozenset[int]:
         """If the others rest. Scripts evaluate, log and save on rank 0, so its pod does not."""
-        needed = self.participants if self._inventory.has_rank_state else (0, self.participants[0])
+        # Only a step of all ranks can say what is wrong with their data.
+        has_other_data = len({its.first_data for its in self.answers.values()} - {0}) > 1
+        needs_all = self._inventory.has_rank_state or has_other_data
+        needed = self.participants if needs_all else (0, self.participants[0])
         return frozenset(self.pods[rank] for rank in needed)
 
     @property

@@ -498,6 +498,8 @@ class Present(Message, frozen=True):
     beginning: Beginning | None = None
     # The last generation that it was gathered for, and then told to rest in.
     rested_in: int = 0
+    # As in `Hooks`.
+    first_data: int = 0
 
 
 class Given(Message, frozen=True):

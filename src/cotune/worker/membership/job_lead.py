@@ -317,7 +317,9 @@ class JobLead:
             # A script that minds others' micro-batches would mind them as much if those rested.
             minds_passes = cause != UNLIKE and not setting.kind.predicts
             spec = steering.spec.without_rest() if minds_passes else steering.spec
-            if spec.may_mirror or spec.offered != steering.spec.offered:
+            # The script's spec lacks what a ticket's terms or an operator's have opened.
+            mirrors = spec.may_mirror or setting.kind.repeats_compute
+            if (mirrors and not spec.why_unmirrored) or spec.offered != steering.spec.offered:
                 _log.warning("the job mirrors no more, as %s", cause)
                 steering.spec = spec.without_mirroring(cause)
                 if self.running and not applied.finished:
@@ -533,7 +535,8 @@ class JobLead:
         elif carried and carried.in_doubt:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
-        spec = under(rendezvous.spec, begin.overrides)
+        if (spec := under(rendezvous.spec, begin.overrides)).even_shares:
+            self._steering.keep_even()
         if is_alone:
             words = "pod %d trains on alone after step %d; any new generation without it wins"
             _log.warning(words, self._placement.pod, step)
