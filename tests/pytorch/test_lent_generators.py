@@ -200,7 +200,7 @@ def seeds_late(folder, when):
                 signal.raise_signal(signal.SIGKILL)
 
 
-@pytest.mark.parametrize("when", ["before its loop"])
+@pytest.mark.parametrize("when", ["before its loop", "in its first step"])
 def test_seeds_that_are_set_after_the_job_is_made_hold_through_a_kill(tmp_path, when):
     launch = Launcher(tmp_path, "cotune")
     workers = [launch.start(rank, seeds_late, tmp_path, when) for rank in (0, 1)]

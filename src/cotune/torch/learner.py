@@ -393,6 +393,7 @@ class Learner(Generic[Batch]):
             churn=np.array([self._churn.untold], np.float32),
             edits=np.array([self.updater.edits.has_turned], np.float32),
             verdicts=np.array([sound, len(spoiled)], np.float32),
+            draws=self.batches.comparison.vote(),
             used=self.gradients.used,
         )
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
@@ -520,6 +521,8 @@ class Learner(Generic[Batch]):
             self._order.observe(digits_agree(tally.order, workers))
         elif len(tally.order) and self.workers > 1:
             self._order.assume()
+        if len(tally.draws):
+            self.batches.comparison.count(tally.draws, workers)
         if not digits_agree(tally.fingerprint, workers):
             unsent = [
                 str(name)

@@ -14,6 +14,7 @@ from cotune.collective.core.norms import sketch_length
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
+from cotune.torch.likeness import VOTE_LENGTH
 from cotune.worker.core.outliers import Sums
 
 SCALARS = 9
@@ -59,6 +60,8 @@ class Tally(Struct, frozen=True):
     edits: Floats = _NONE
     # Two values: of the ranks' shares of the batch, how many were finite, and how many were not.
     verdicts: Floats = _NONE
+    # On whether the workers' generators are alike.
+    draws: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
 
@@ -71,7 +74,7 @@ class Tally(Struct, frozen=True):
     def pack(self) -> Floats:
         votes = self.replica, self.written, self.order
         vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.edits, self.verdicts
-        return np.concatenate([self.counts(), *vectors, self.used], dtype=np.float32)
+        return np.concatenate([self.counts(), *vectors, self.draws, self.used], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, setting: Setting) -> "Tally":
@@ -82,7 +85,7 @@ class Tally(Struct, frozen=True):
 @cache
 def _spans(norm_sketch: int) -> list[slice]:
     votes = REPLICA_VOTE, 2 * DIGITS, 2 * DIGITS
-    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1, 1, 2
+    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1, 1, 2, VOTE_LENGTH
     return [slice(*edges) for edges in pairwise([0, *accumulate(lengths), None])]
 
 
