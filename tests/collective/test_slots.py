@@ -1,6 +1,7 @@
 """A worker reads a gradient in place, while its writer leaves the attempt and overwrites it."""
 
 import asyncio
+import errno
 
 import numpy as np
 import pytest
@@ -9,6 +10,8 @@ from cotune.codecs.spec import FP32
 from cotune.collective import reducer, spine
 from cotune.collective.slots import Slots
 from cotune.core.configuration import Stamp
+from cotune.core.errors import CotuneError
+from cotune.transport.segments import Segment
 from tests.collective.participants import participants, until
 
 SHAPES = ((200, 100),)
@@ -70,5 +73,21 @@ def test_a_reference_that_waited_for_its_reader_is_void_once_its_writer_has_gone
             reader.exchange.begin(Stamp(1, 1, 0, 1), FP32).ready(1)
             await until(lambda: reader.troubles)
             assert "left the attempt" in reader.troubles[0][2]
+
+    asyncio.run(run())
+
+
+def test_a_worker_with_no_descriptor_left_fails_and_has_no_round_redone(monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    async def run():
+        async with participants([0, 0], SHAPES, machines=[0, 0]) as members:
+            monkeypatch.setattr(Segment, "open", refuse)
+            attempts = members.begin(Stamp(1, 1, 0, 1), 32.0)
+            with pytest.raises(CotuneError, match="Too many open files"):
+                async with asyncio.timeout(20):
+                    await asyncio.gather(*(it.finished() for it in attempts))
+            assert not any(it.troubles for it in members)
 
     asyncio.run(run())

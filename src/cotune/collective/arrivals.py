@@ -11,6 +11,7 @@ from cotune.collective.memory import Pool
 from cotune.collective.post import Endpoint
 from cotune.collective.slots import Stale
 from cotune.core.configuration import Stamp
+from cotune.core.errors import CotuneError
 from cotune.core.labels import Kind, Label
 from cotune.transport.frames import BadFrame
 
@@ -99,6 +100,8 @@ class Arrivals:
                 self.attempt.post.accept(peer, stamp, label, payload)
             except Stale as stale:
                 self.object_to(stale.peer, str(stale))
+            except CotuneError as error:
+                self.attempt.conclude(error)
         elif ruling is Ruling.CONFLICT:
             self.object_to(peer, f"rank {label.origin} sent data under version {stamp.version}")
 

@@ -110,11 +110,11 @@ class TreeAttempt:
                 await self._spine.assist(post, duty)
             await reducer.all_gather(duty, terms)
         except Exception as error:
-            self._conclude(error)
+            self.conclude(error)
         else:
             self._left -= 1
             if not self._left:
-                self._conclude(None)
+                self.conclude(None)
 
     async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
         """Even one term is added to 0, so that no -0 tells it from a sum with idle workers."""
@@ -131,7 +131,7 @@ class TreeAttempt:
             self._hash ^= hashed
         return total
 
-    def _conclude(self, error: Exception | None) -> None:
+    def conclude(self, error: Exception | None) -> None:
         """After a stale read neither a result nor an error stands, and the attempt never ends."""
         try:
             if self._seat.slots:

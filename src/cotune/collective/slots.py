@@ -7,6 +7,7 @@ lasts, and clears the stamp before it changes anything that it has lent. A reade
 after it has read, and before it sends or votes on what it made of that.
 """
 
+import errno
 from collections.abc import Collection
 from threading import Lock
 from typing import NamedTuple
@@ -15,10 +16,14 @@ import msgspec
 import numpy as np
 
 from cotune.codecs.interface import Payload
+from cotune.core.errors import CotuneError
 from cotune.core.gradients import Values
 from cotune.transport.segments import Handle, Segment, locate
 
 _LEAST_BLOCK_BYTES, _LINE_BYTES = 1 << 20, 64
+
+# Another attempt would fail in the same way.
+_LASTING = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 
 
 class Stale(Exception):
@@ -116,5 +121,7 @@ class Slots:
             try:
                 opened = self._opened[handle] = Segment.open(handle).bytes.data
             except OSError as error:
+                if error.errno in _LASTING:
+                    raise CotuneError(f"rank {peer}'s memory cannot be mapped: {error}") from None
                 raise Stale(peer, f"its shared memory cannot be opened: {error}") from None
         return opened

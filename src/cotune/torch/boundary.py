@@ -33,6 +33,9 @@ _Place = tuple[int, int]
 _SMALL_BYTES, _SPREAD_BYTES = 1 << 14, 64 << 20
 # With two moments, their snapshot takes under a gigabyte.
 _FEW_VALUES = 80_000_000
+# Nor may frozen weights, buffers and the script's objects make it larger than so many copies of
+# the trained weights, which DDP would hold, and so many bytes.
+_COPIES, _SPARE_BYTES = 5, 256 << 20
 
 
 class StepBoundary:
@@ -111,7 +114,11 @@ class StepBoundary:
         """Whether a snapshot that the script has not asked for would take little memory."""
         learner, sharding = self._learner, self._learner.updater.sharding
         is_shared = sharding.unwritten() and sharding.lasting_state()
-        return bool(is_shared) or learner.gradients.packing.size < _FEW_VALUES
+        state, values = learner.state, learner.gradients.packing.size
+        if not (is_shared or values < _FEW_VALUES):
+            return False
+        parts = [*state.lend([0], 1, None)[0], *(state.lend_slice() if state.slices.count else ())]
+        return sum(map(len, parts)) <= _COPIES * 4 * values + _SPARE_BYTES
 
     def _lasting(self) -> dict[_Place, _Bytes]:
         """Weights and moments in a machine's memory, which stays as it is until the next update."""

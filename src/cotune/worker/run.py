@@ -28,8 +28,6 @@ from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import ChecksState, Trainer
 
-# Beyond so many workers or shards, a worker might run out of files.
-_WIDE = 128
 _NO_EXTRAS = (
     "COTUNE_MIN_WORKERS needs a job in which any worker can do another's part: one with no "
     "`state`, whose loader has a stock DistributedSampler or is not split at all. To resize any "
@@ -52,8 +50,7 @@ async def run_worker(
     raised there, and as a `CotuneError` on the others. Cancelling is like being killed.
     """
     _check(placement, spec)
-    if max(placement.workers, trainer.shards) > _WIDE:
-        allow_many()
+    allow_many()  # The script may be near its limit already.
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)

@@ -27,6 +27,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming import pod_reports, uniting
 from cotune.torch.streaming.streamed import Streamed
+from cotune.torch.tensors.memory import dense_bytes
 from cotune.torch.twins.twins import Twins
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.handover import shard_count
@@ -121,11 +122,13 @@ class PostingTrainer(Hooks):
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
         self.part_step = self.own_step = 0
-        self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
+        # Not buffers, which may differ by rank, as all must cut the state alike.
+        frozen = dense_bytes(learner.gradients.frozen)
+        self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + frozen + _SLACK_BYTES
         # The script has asked for its first step.
         self.is_set_up = self.has_checkpoint = False
         self.start = AgreedStart(learner)
-        large = shard_count(learner.workers, self.gradient.nbytes)
+        large = shard_count(learner.workers, self.gradient.nbytes + frozen / _COPIES_IN_A_STATE)
         # The header gets one of its own, as it may differ by rank, and must then cross the spine.
         may_preseed = learner.workers > 1 and self.state_bytes - _SLACK_BYTES >= LARGE_BYTES
         self._shared_shards = large + (large > 1 or may_preseed)

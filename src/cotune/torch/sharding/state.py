@@ -18,7 +18,7 @@ from cotune.core.gradients import Floats
 from cotune.torch.sharding.elementwise import SCALARS
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Ints, Packing
-from cotune.torch.tensors.memory import address, holders, is_flat
+from cotune.torch.tensors.memory import address, is_flat, may_have_views
 from cotune.torch.tensors.rows import flat_places
 from cotune.transport.segments import Segment, Window, whole_pages
 
@@ -179,7 +179,7 @@ class SharedState:
                 view = self._shown.tensor(name, index)
                 if state.get(name) is None:
                     state[name] = view
-                elif holders(state[name]) > 1:  # Moving it would cut the script's views loose.
+                elif may_have_views(state[name]):  # Moving it would cut those loose.
                     state[name].copy_(view)
                     self._unmapped.add(index)
                     continue

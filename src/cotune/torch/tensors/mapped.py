@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from cotune.torch.tensors.flat import Copy, Ints, Packing, copy_bytes
-from cotune.torch.tensors.memory import holders
+from cotune.torch.tensors.memory import may_have_views
 from cotune.transport.segments import Window
 
 _in_use: "weakref.WeakSet[Mapped]" = weakref.WeakSet()
@@ -114,4 +114,4 @@ def find(addresses: Ints) -> tuple[Mapped, NDArray[np.bool_]] | None:
 def _can_move(parameter: Tensor) -> bool:
     """PyTorch lets no storage be resized that it has borrowed, or lent to numpy."""
     storage = parameter.untyped_storage()
-    return storage.resizable() and holders(parameter) == 1 and not storage.is_shared()
+    return storage.resizable() and not (may_have_views(parameter) or storage.is_shared())

@@ -5,7 +5,7 @@ the host unless it lies there as plain values.
 """
 
 import ctypes
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -132,10 +132,15 @@ def shaped_like(parameter: Tensor, values: Tensor) -> Tensor:
     return made
 
 
-def holders(tensor: Tensor) -> int:
-    """How many tensors refer to its storage, itself included."""
-    held = storage(tensor)
-    return int(torch._C._storage_Use_Count(held._cdata)) - 1
+def dense_bytes(tensors: Iterable[Tensor]) -> int:
+    """That this worker holds of them."""
+    return sum(local(it).nbytes for it in tensors if it.layout == torch.strided)
+
+
+def may_have_views(tensor: Tensor) -> bool:
+    """Whether another tensor may refer to its storage. CPU builds of PyTorch 2.5 cannot tell."""
+    held, count = storage(tensor), getattr(torch._C, "_storage_Use_Count", None)
+    return count is None or int(count(held._cdata)) > 2
 
 
 def are_apart(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> bool:
