@@ -320,7 +320,7 @@ def test_a_script_mirrors_only_on_its_owners_word(options, monkeypatch):
     forbidden = terms(**options, mirror=False)
     assert not under(forbidden, Overrides(mirror=True)).may_mirror
     assert not any(it.kind.keeps_off_spine for it in forbidden.offered)
-    monkeypatch.setattr(containment, "is_possible", bool)
+    monkeypatch.setattr(containment, "_IS_BUILT", False)
     placed = [it.placed({0: 1, 1: 1}) for it in (terms(**options), spec, asked, forbidden)]
     hints = [it.hint_to_mirror(compute_s=1, spine_s=5) for it in placed]
     assert ["mirror=True" in it for it in hints] == [True, False, False, False]

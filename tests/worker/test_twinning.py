@@ -1,6 +1,8 @@
 """Twinned steps over real sockets. The toy's twin is a function, which a test can spoil."""
 
 import asyncio
+import gc
+import weakref
 
 import msgspec
 import numpy as np
@@ -11,7 +13,9 @@ from cotune.history.check import check
 from cotune.history.events import RoundAborted, RoundApplied
 from cotune.history.files import read_history
 from cotune.worker import run_worker
+from cotune.worker.kinds import twinning
 from cotune.worker.kinds.twinning import MISPREDICTED, MOST_MISSES, Twinning
+from cotune.worker.predictions import FOR_GOOD
 from rigs.explorer import broken
 from rigs.toy import Toy, toy_spec
 from tests.worker.test_alone import places
@@ -175,7 +179,36 @@ def test_repeated_misses_end_twinning_and_say_why(caplog, crossed, why):
     trainers = run([0, 0, 1, 1], Failing, 9)
     assert not any(it.assignment.twinned for it in trainers)
     assert MOST_MISSES <= sum(it.missed for it in trainers[2].commits) <= MOST_MISSES + 2
-    assert f"the job mirrors no more, as {why}" in caplog.text
+    assert f"the job has twins no more, as {why}" in caplog.text
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_worker_that_can_have_no_twin_ends_them_at_once(caplog, crossed, rank):
+    class Unable(Toy):
+        async def predictions(self, hints):
+            self.no_twin = FOR_GOOD + "it has no seccomp"
+            return {} if self.rank in (rank, 1) else await super().predictions(hints)
+
+    trainers = run([0, 0, 1, 1], Unable, 6)
+    assert not any(it.assignment.twinned for it in trainers)
+    # The second step has been ordered by the time that the first is applied.
+    assert "resumes after step 2," in caplog.text and "it has no seccomp" in caplog.text
+
+
+def test_a_generations_end_frees_the_lane_with_no_collection(monkeypatch):
+    lanes, stock = [], twinning.add_lane
+
+    def add_lane(rank, own, predicted, lane):
+        lanes.append(weakref.ref(lane))
+        return stock(rank, own, predicted, lane)
+
+    monkeypatch.setattr(twinning, "add_lane", add_lane)
+    gc.disable()
+    try:
+        run([0, 1], steps=3)
+        assert lanes and all(it() is None for it in lanes)
+    finally:
+        gc.enable()
 
 
 def test_a_controller_of_0_5_1_is_offered_no_twinned_setting():

@@ -17,6 +17,7 @@ from cotune.core.configuration import (
     Warrant,
 )
 from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Doubt, Terms
+from cotune.core.kinds import StepKind
 from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import near_pods
 
@@ -124,6 +125,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     heeded: tuple[str, ...] = ()
     # What has ended mirroring in this launch, if anything has.
     why_unmirrored: str = ""
+    # Likewise for twins. In 0.6.0 the reason above stood for both, as it does while this is None.
+    why_untwinned: str | None = None
     # The limits that its owner gave, as they are typed. Workers of 0.5.1 do not say.
     given: str | None = None
     # The script's `Limits`, if its workers can follow other terms. Those of 0.5.1 cannot.
@@ -287,9 +290,21 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.pods_differ)
 
+    def refusal(self, kind: StepKind) -> str:
+        """What has ended this kind of step in the launch, of the two that repeat compute."""
+        is_own = kind.predicts and self.why_untwinned is not None
+        return (self.why_untwinned or "") if is_own else self.why_unmirrored
+
     def without_mirroring(self, why: str = "") -> "JobSpec":
-        spec = self._at_full_bits(lambda setting: setting.kind.repeats_compute)
-        return replace(spec, why_unmirrored=why or self.why_unmirrored)
+        spec = self._at_full_bits(lambda setting: setting.kind.can_go_alone)
+        why = why or self.why_unmirrored
+        return replace(spec, why_unmirrored=why, why_untwinned=self.why_untwinned or "")
+
+    def without_twins(self, why: str = "") -> "JobSpec":
+        spec = self._at_full_bits(lambda setting: setting.kind.predicts)
+        # A controller of 0.6.0 knows only these, and would offer twins again under new terms.
+        limits = self.limits | {"can_twin": False} if self.limits and why else self.limits
+        return replace(spec, limits=limits, why_untwinned=why or self.why_untwinned)
 
     def without_rest(self) -> "JobSpec":
         return replace(self._at_full_bits(lambda setting: setting.kind.rests), never_rests=True)
@@ -297,7 +312,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def for_0_5_1(self) -> "JobSpec":
         """A controller of that release refuses a whole spec that names a later kind of step."""
         why = "a controller replica runs cotune 0.5.1" * self.may_mirror
-        return self.without_mirroring(why).without_rest()
+        return self.without_twins(why).without_mirroring(why).without_rest()
 
     def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
         def changed(*settings: Setting) -> tuple[Setting, ...]:

@@ -165,8 +165,9 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     own, is_finite = spec.default, limits.is_finite
     exact = [it for it in spec.offered if it == Setting(FULL_BITS, it.accumulation)]
     is_said = limits.mirror is not None
-    is_free = not (limits.is_pinned or spec.why_unmirrored)
-    mirrored = (replace(it, landing=way) for way in (MIRROR, TWIN) for it in exact if is_free)
+    is_free = not (limits.is_pinned or spec.why_unmirrored or spec.why_untwinned)
+    mirrored = (replace(it, landing=way) for way in (MIRROR, TWIN) for it in exact)
+    mirrored = (it for it in mirrored if not (limits.is_pinned or spec.refusal(it.kind)))
     may_rest = not (limits.is_pinned or spec.never_rests)
     rested = (replace(it, landing=REST) for it in exact if may_rest)
     able = dict.fromkeys((*spec.offered, *mirrored, *rested))

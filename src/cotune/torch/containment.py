@@ -65,10 +65,6 @@ def why_impossible() -> str:
     return "" if has_seccomp() else "the kernel allows no seccomp filter"
 
 
-def is_possible() -> bool:
-    return not why_impossible()
-
-
 def holding_signals(work: Callable[[], T]) -> T:
     """No handler of the script's runs in `work`, so all that is caught there was raised there."""
     if not _IS_BUILT or threading.current_thread() is not threading.main_thread():
@@ -89,6 +85,9 @@ class Copy:
         """Returns its exit code."""
         self._reaper.join()
         return os.waitstatus_to_exitcode(self._status)
+
+    def await_end(self, timeout_s: float) -> None:
+        self._reaper.join(timeout_s)
 
     def lower_priority(self, by: int) -> None:
         with suppress(OSError):

@@ -56,6 +56,7 @@ from cotune.torch.support import (
 )
 from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tools import swapped
+from cotune.torch.twins.twins import lack_of_memory
 from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, safe_bound, tensors_in
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one, swap_options
@@ -490,18 +491,27 @@ class Session(Generic[Batch]):
             why = why or "it has a process group, or no rank can load another's batches"
             raise InputError(f"no pod of this job can rest: {why}")
         limits = replace(self._limits, can_mirror=not why, has_group=is_even)
-        limits = self._limits = replace(limits, can_twin=self._suits_twins())
+        lack = self._lack_for_twins() if (suits_twins := self._suits_twins()) else ""
+        limits = self._limits = replace(limits, can_twin=suits_twins and not lack)
         if self._spec.default.kind.predicts and self.workers > 1 and not limits.can_twin:
-            raise InputError(f"the job can have no twins: {why or 'see docs/mirroring.md'}")
+            raise InputError(f"the job can have no twins: {why or lack or 'see docs/mirroring.md'}")
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
         self._spec = decide_terms(spec, limits)
+        if lack and limits.mirror is None and not limits.is_pinned:
+            self._spec = self._spec.without_twins(lack)
+
+    def _lack_for_twins(self) -> str:
+        """On this machine. A twinned step that finds it out sends its gradient at 32 bits."""
+        if (why := containment.why_impossible()) or self._limits.is_pinned or self.workers == 1:
+            return why
+        return lack_of_memory(self._learner)
 
     def _suits_twins(self) -> bool:
         """A shard's pass needs its pod, and a trial of other sizes forks for itself."""
         is_alone = not (self._pod or self._learner.resizer.resizable)
         is_on_host = all(it.is_cpu for it in self.model.parameters())
-        return is_alone and is_on_host and self.data.suits_twins and containment.is_possible()
+        return is_alone and is_on_host and self.data.suits_twins
 
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner

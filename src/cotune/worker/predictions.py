@@ -14,6 +14,8 @@ from cotune.core.gradients import Floats, Values
 
 Found = TypeVar("Found")
 
+# It begins the reason for a miss if no later step would have a twin either.
+FOR_GOOD = "a worker can have no twin: "
 # A piece stays in a core's own cache.
 _PIECE = 1 << 16
 # A pass over more would hold up the sockets.

@@ -285,6 +285,7 @@ class Generation:
             self.give_up_grant()
         self._control_traffic.pay_with(None)
         self._rounds.close()
+        self._twinning.close()
         self._pod.in_pod.close()
         self._opening.relay.close()
         if self._shards:

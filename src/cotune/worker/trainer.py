@@ -180,6 +180,8 @@ class Applied(Struct, frozen=True):
     needs_all_passes: bool = False
     # Why this launch must mirror no more, if it must not.
     no_mirror: str = ""
+    # Likewise for twins.
+    no_twins: str = ""
 
 
 class Sending(Struct, frozen=True):

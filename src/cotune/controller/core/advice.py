@@ -128,6 +128,8 @@ def terms_of(spec: JobSpec, pin: Setting | None = None) -> str:
         terms.append("streaming only while its drift keeps to its budget")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
+    if spec.why_untwinned and spec.why_untwinned != spec.why_unmirrored and len(spec.pod_sizes) > 1:
+        terms.append(f"no twins, as {spec.why_untwinned}")
     if spec.why_unmirrored:
         terms.append(f"no mirroring, as {spec.why_unmirrored}")
     elif spec.limits and (limits := Limits.of(spec)).can_twin and limits.mirror is False:

@@ -101,8 +101,10 @@ class Process:
         finally:
             loop.remove_reader(number)
 
-    def kill(self) -> None:
+    def kill(self) -> containment.Copy | None:
+        """Its memory is free once the copy that is returned has ended."""
         self._reader.close()
         self._socket.close()
         if self._copy:
             self._copy.kill()
+        return self._copy

@@ -16,19 +16,19 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
-from cotune.torch.containment import holding_signals
+from cotune.torch.containment import Copy, holding_signals, why_impossible
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.buffers import Value
 from cotune.torch.twins import room
 from cotune.torch.twins.process import Process, Weights
 from cotune.torch.twins.twin import Answer, Order, Twin
+from cotune.worker.predictions import FOR_GOOD
 
 # A twin is given up after this many seconds, and this many times its worker's own passes.
 _PATIENCE_S, _PATIENCE = 3.0, 8
 # Twins that go stale twice within so many steps are forked for each step, for at least so many.
 _STALE_WITHIN, _FRESH_STEPS = 12, 256
-_NO_MEMORY = "the machine has too little memory for a twin"
 _ENDED = "a twin ended in its pass, as at an error, a `break` or a write to a file"
 _HUNG = "a twin hung in its pass, as it would if that waits for another thread or process"
 # A rank's hint if it has no micro-batch. Any other holds the states that its twins lack.
@@ -54,7 +54,12 @@ class Twins:
     def __init__(self, learner: Learner[Any]) -> None:
         self._learner = learner
         self._forked: dict[int, _Forked] = {}
+        # By rank, the last twin that was killed. It takes a while to give its memory back.
+        self._killed: dict[int, Copy | None] = {}
         self._weights: Weights | None = None
+        # Steps: this worker's first, and the last for which it was denied a twin.
+        self._first_step: int | None = None
+        self._denied_at = -2
         # The twins serve only the step that this describes.
         self._due: object = None
         self._order: Order | None = None
@@ -64,7 +69,7 @@ class Twins:
         self._theirs: dict[int, States] = {}
         self._told: States = {}
         self._before: States | None = None
-        self._had_hints = self.has_missed = False
+        self._had_hints = self._has_answered = self.has_missed = False
         self._began_at = self._passes_s = 0.0
         # Why the last prediction was lacking.
         self.trouble = ""
@@ -95,7 +100,7 @@ class Twins:
                 return twin
         except Exception as error:  # As for a kind of tensor that cannot be copied.
             self.close()
-            self.trouble = f"no twin could be forked: {error}"
+            self._deny(f"no twin could be forked: {error}")
         scaler = learner.loss_scale.scaler.state_dict() if learner.loss_scale.scaler else {}
         assignment = msgspec.structs.replace(learner.assignment, spec=None)
         must_hear = self._order and self._order.heard
@@ -112,6 +117,8 @@ class Twins:
     def end(self, has_passed: bool, are_in_doubt: bool) -> bytes:
         """After the last pass. It returns the hint for this rank's twins, which may have died."""
         data, before, self._before = self._learner.batches, self._before, None
+        if self._first_step is None:
+            self._first_step = self._learner.state.progress.step
         if before is None:  # The step is of another kind, or the script has not entered its loop.
             self.close()
             return _IDLE * self._learner.assignment.twinned
@@ -146,6 +153,8 @@ class Twins:
                     self._drop(rank)  # It may add to a list that the script empties between steps.
             elif hint == _IDLE:
                 found[rank] = np.zeros_like(self._learner.gradients.local)
+        if not self._forked:
+            self._weights = None  # Memory may be short, and the update is yet to come.
         return found
 
     def close(self) -> None:
@@ -181,9 +190,22 @@ class Twins:
     def _has_memory(self) -> bool:
         new = self._learner.assignment.predicts
         count = sum(it not in self._forked or self._forked[it].is_new for it in new)
-        if not (is_so := room.has_memory_for(count)):
-            self.trouble = _NO_MEMORY
-        return is_so
+        has_stepped = self._first_step not in (None, self._learner.state.progress.step)
+        if lack_of_memory(self._learner, count, has_stepped):
+            while self._killed:
+                if copy := self._killed.popitem()[1]:
+                    copy.await_end(_PATIENCE_S)
+            if why := lack_of_memory(self._learner, count, has_stepped):
+                self._deny(why)
+                return False
+        return True
+
+    def _deny(self, why: str) -> None:
+        """It may be by chance once, as while others load a state, or after twins have worked."""
+        step = self._learner.state.progress.step
+        is_again = self._denied_at == step - 1 and not self._has_answered
+        is_final = is_again or self.trouble.startswith(FOR_GOOD) or bool(why_impossible())
+        self.trouble, self._denied_at = FOR_GOOD * is_final + why, step
 
     def _start_ahead(self, most: int) -> None:
         """Unless hints are likely, as a pass that is made twice would upset a script's counts."""
@@ -221,9 +243,14 @@ class Twins:
         except OSError as error:
             self._drop(rank, _HUNG if isinstance(error, TimeoutError) else _ENDED)
             return None
-        twin.is_busy = False
+        twin.is_busy, self._has_answered = False, True
         return answer
 
     def _drop(self, rank: int, why: str = "") -> None:
-        self._forked.pop(rank).process.kill()
+        self._killed[rank] = self._forked.pop(rank).process.kill()
         self.trouble = why or self.trouble
+
+
+def lack_of_memory(learner: Learner[Any], twins: int = 1, has_stepped: bool = False) -> str:
+    optimizer = learner.updater.schedule.optimizer
+    return room.lack_of_memory(twins, learner.gradients, optimizer, learner.workers, has_stepped)

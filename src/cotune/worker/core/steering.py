@@ -122,7 +122,7 @@ class Steering:
         is_even = is_whole and (kind.predicts or len(set(sizes.values())) == 1)
         is_able = is_even or (self._elastic and not self._quotas.is_even)
         is_able &= not (self._quotas.may_crawl or self._has_shrunk)
-        return is_able and len(sizes) > 1 and not self.spec.why_unmirrored
+        return is_able and len(sizes) > 1 and not self.spec.refusal(kind)
 
     def measure(
         self,

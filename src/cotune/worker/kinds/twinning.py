@@ -30,7 +30,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.kinds.step import Decided, contribute, decide
 from cotune.worker.kinds.summing import Summing
-from cotune.worker.predictions import add_lane, digest_of
+from cotune.worker.predictions import FOR_GOOD, add_lane, digest_of
 from cotune.worker.rounds import Rounds
 from cotune.worker.trainer import Applied, Assignment, Commit
 from cotune.worker.trip import Trip
@@ -63,6 +63,8 @@ class Twinning:
     def __init__(self, context: Context, rounds: Rounds) -> None:
         self._context, self._rounds, self._rank = context, rounds, context.placement.rank
         self._misses: deque[str] = deque(maxlen=_AMONG_STEPS)
+        # What all pods said of the last step that this one missed, before its commit.
+        self._just_missed: list[str] = []
         # The last step, while some pod's word on it is missing.
         self._open: Stamp | None = None
         # The trainer has yet to hear of a miss.
@@ -89,7 +91,7 @@ class Twinning:
         claimed = rounds.clock()
         hints = {rank: its.hint for rank, its in claims.items()}
         predicted = await context.trainer.predictions(hints) if claims else {}
-        digests = await add_lane(self._rank, gradient, predicted, self._lane) if claims else {}
+        digests = await add_lane(self._rank, gradient, predicted, self._lane) if predicted else {}
         checked = rounds.clock()
         if miss := await self._tell_pods(trip, stamp, self._check(claims, digests)):
             await self._begin_without_twins(stamp)
@@ -105,6 +107,12 @@ class Twinning:
             vote = replace(vote, all_compute_s=all_s, compute_and_spine_s=own.compute_s + spine_s)
         added = {self._rank: claim.digest} | ({} if miss else digests)
         return step._replace(vote=vote, gradients=tuple(added.items()))
+
+    def close(self) -> None:
+        """This and its rounds refer to each other, so the lane would last until a collection."""
+        if vars(self).pop("_lane", None) is not None:
+            self._rounds.sums.lane = None
+            self._rounds.sums.forget(before=self.last_step + 1)
 
     @cached_property
     def _lane(self) -> Floats:
@@ -131,7 +139,7 @@ class Twinning:
         rank, parcels, plan = self._rank, self._rounds.parcels, self._rounds.plan
         for child in plan.pod(rank).children(rank, 0):
             theirs = _decode_miss(await trip.receive(Label(Kind.VOTE, child, rank, _OF_CHECK)))
-            miss = miss or theirs
+            miss = max(miss, theirs, key=_gravity)
         if (parent := plan.pod(rank).parent(rank, 0)) is None:
             parcels.post(stamp, [(Kind.BALLOT, 0, _encode(miss))])
         else:
@@ -142,7 +150,8 @@ class Twinning:
     async def _begin_without_twins(self, stamp: Stamp) -> None:
         rounds = self._rounds
         await rounds.parcels.gather(stamp, Kind.BALLOT, rounds.plan.pods)
-        if (source := _source(self._misses_of(stamp))) is None:
+        self._just_missed = [*(misses := self._misses_of(stamp)).values()]
+        if (source := _source(misses)) is None:
             return rounds.begin(FP32)
         rounds.sums.begin(stamp, False, self._lane, source)
         return rounds.begin(FP32, keeper=rounds.sums)
@@ -161,7 +170,7 @@ class Twinning:
             return
         if _source(misses) == self._context.placement.pod:
             self._rounds.sums.serve({pod: step for pod, miss in misses.items() if miss})
-        self._misses.append(max(misses.values(), key=lambda it: (it not in ("", MISPREDICTED), it)))
+        self._misses.append(max(misses.values(), key=_gravity))
         self._context.trainer.may_have_missed = missed = any(misses.values())
         self._open, self._missed = None, self._missed or missed
 
@@ -169,9 +178,14 @@ class Twinning:
         missed, self._missed = self._missed, False
         applied = await self._context.trainer.apply(replace(commit, missed=missed))
         misses = [it for it in self._misses if it]
-        if len(misses) < MOST_MISSES or applied.no_mirror:
+        final = [it for it in (*misses, *self._just_missed) if it.startswith(FOR_GOOD)]
+        if len(misses) < MOST_MISSES and not final:
             return applied
-        return replace(applied, no_mirror=misses[-1])
+        return replace(applied, no_twins=(final or misses)[-1])
+
+
+def _gravity(miss: str) -> tuple[bool, bool, str]:
+    return miss.startswith(FOR_GOOD), miss not in ("", MISPREDICTED), miss
 
 
 def _source(misses: Mapping[int, str]) -> int | None:

@@ -315,15 +315,19 @@ class JobLead:
                 self._course.regroup("rejoined", "the optimizer needs one model")
         if cause := applied.no_mirror:
             # A script that minds others' micro-batches would mind them as much if those rested.
-            minds_passes = cause != UNLIKE and not setting.kind.predicts
-            spec = steering.spec.without_rest() if minds_passes else steering.spec
+            spec = steering.spec.without_rest() if cause != UNLIKE else steering.spec
             # The script's spec lacks what a ticket's terms or an operator's have opened.
-            mirrors = spec.may_mirror or setting.kind.repeats_compute
+            mirrors = spec.may_go_alone or setting.kind.can_go_alone
             if (mirrors and not spec.why_unmirrored) or spec.offered != steering.spec.offered:
                 _log.warning("the job mirrors no more, as %s", cause)
                 steering.spec = spec.without_mirroring(cause)
                 if self.running and not applied.finished:
                     self._course.regroup("rejoined", cause)
+        if (cause := applied.no_twins) and not steering.spec.why_untwinned:
+            _log.warning("the job has twins no more, as %s", cause)
+            steering.spec = steering.spec.without_twins(cause)
+            if self.running and not applied.finished:
+                self._course.regroup("rejoined", cause)
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
         told = (self._convener.rendezvous or steering).spec.doubts
