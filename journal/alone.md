@@ -40,6 +40,8 @@ To wait there too takes out one line, and would keep such a stash if its pod ret
 A stash is not confirmed as saved, its steps can be computed again, and no other launch waits for one. So we first wrote the exception into the promise. Nothing gave leave to narrow it, so that is undone, and this is an open bug.
 A firewall that rejects calls looks the same from afar, so it too costs the lone steps. The pod that returns takes the job's state, even if its stash has a later step.
 
+Both are fixed since: such a pod [is awaited](who-holds-later-steps.md) unless there is proof that it has gone.
+
 ## Wrong guesses
 
 - **That the lead's pod would be heard first.** The other side's request is already waiting, so ten minutes of steps hung on a race. That side now says how long it was cut off, and waits as long, up to 120 s. If it had a leader all along, it waits no longer than before.

@@ -38,7 +38,7 @@ def test_a_loopback_door_is_vacant_only_on_its_own_machine(monkeypatch, host, ma
 
 def test_the_doors_of_those_that_hold_the_state_are_filed_first_and_from_every_pod(monkeypatch):
     participants = [(rank // 8, Address(f"192.0.2.{rank}", rank), rank < 8) for rank in range(24)]
-    assert [door.port for door in filed(monkeypatch, participants)] == [8, 16, 9, 10]
+    assert [door.port for door in filed(monkeypatch, participants)][:4] == [8, 16, 9, 10]
 
 
 @pytest.mark.parametrize(

@@ -33,7 +33,8 @@ LEDGER_BEHIND = "ledger-behind"
 MAX_TEXT = 256
 # In a door's host, between a loopback address and the machine that it is on.
 ON_MACHINE = " on "
-MAX_DOORS = 4
+# Of a group: the doors whose vacancy frees its grant, and those that are searched for its steps.
+MAX_DOORS, MAX_HOLDERS = 4, 32
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
 # A group may do its last step again: one pod can always have applied it alone.
@@ -81,6 +82,8 @@ class GenerationRequest(Struct, frozen=True):
     upload: Position | None = None
     # Why they cannot go on from their last step. The job then leaves that path for good.
     lost: LossCause | None = None
+    # Where more of them listen, beside `doors`.
+    holders: tuple[Address, ...] = ()
 
 
 def machine_of(door: Address) -> str:
@@ -143,6 +146,9 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     # A generation whose doors it has tried: none has a later step than its group; or one has.
     deserted: int = 0
     sighted: int = 0
+    # With `deserted`: how many doors those were, and whether a firewall may have refused for one.
+    tried: int = 0
+    may_be_firewall: bool = False
     # With `entry`: the doors of its generation.
     doors: tuple[Address, ...] = ()
     # It is no lead, but a new process that asks for the job's last entry and its doors.
@@ -230,6 +236,10 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     outdated: int = 0
     # The `waited_s` of `asker`'s last report. Unlike times of day, ages can be compared.
     asker_waited_s: float = 0.0
+    # Beside `doors`, where other processes listen that may hold the steps of `evicted`.
+    holders: tuple[Address, ...] = ()
+    # With those: the job has left the steps of all generations before this one on purpose.
+    went_back: int = 0
 
 
 class Vacant(Struct, frozen=True, tag=True):

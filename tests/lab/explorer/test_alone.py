@@ -1,5 +1,7 @@
 """Outages of the spine, through which the lead's pod of a job with `mirror=True` trains alone."""
 
+import asyncio
+
 import pytest
 
 from cotune.core.configuration import Setting
@@ -125,11 +127,11 @@ def test_a_signal_stashes_the_steps_taken_alone(outage):
     assert steps_of(world, 0) == [*range(1, 61)] and len(steps_of(world, 0, 15, 35)) > 8
 
 
-def pre_empted_while_alone(outage):
+def pre_empted_while_alone(outage, away_s=12):
     world = outage([0, 1, 2])
 
     def pre_empt():
-        world.ranks[0].away_s = 12
+        world.ranks[0].away_s = away_s
         world.ranks[0].pre_empt()
 
     world.at(14, pre_empt)
@@ -137,19 +139,38 @@ def pre_empted_while_alone(outage):
     return world
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pod that has exited seems dead")
 def test_a_lone_pod_that_has_exited_is_awaited(outage):
     world = pre_empted_while_alone(outage)
     second = next(it for it in world.of(GenerationEntered) if it.generation == 2)
     assert second.after_step >= max(steps_of(world, 0, until=HEALED_AT))
+    assert second.at < world.ranks[0].born_at + 5
 
 
-def test_the_stash_of_a_lone_pod_that_was_not_awaited_undoes_nothing(outage):
-    world = pre_empted_while_alone(outage)
+def test_the_stash_of_a_lone_pod_that_came_too_late_undoes_nothing(outage):
+    world = pre_empted_while_alone(outage, away_s=47)
     second, third = ({it.generation: it for it in world.of(GenerationEntered)}[n] for n in (2, 3))
-    assert second.at < HEALED_AT + 5
+    assert HEALED_AT - CUT_AT - 5 < second.at - HEALED_AT < HEALED_AT - CUT_AT + 5
     stashed = max(steps_of(world, 0, until=HEALED_AT))
     assert second.after_step < third.after_step == max(steps_of(world, 1, until=third.at)) < stashed
+
+
+@pytest.mark.parametrize("is_heard_first", [False, True])
+def test_it_trains_on_if_the_spine_fails_while_the_others_fetch_its_state(
+    outage, monkeypatch, is_heard_first
+):
+    async def slowly(relay, source, shard, take=cluster.Relay._take):
+        await asyncio.sleep(6)
+        return await take(relay, source, shard)
+
+    monkeypatch.setattr(cluster.Relay, "_take", slowly)
+    world, again = outage([0, 0, 1, 1], steps=150), HEALED_AT + 4
+    for pod in 0, 1:
+        world.at(again, world.network.cut, blocks := world.link_of(pod))
+        world.at(again + 40 + 5 * (pod != is_heard_first), world.network.heal, blocks)
+    finish(world)
+    assert not steps_of(world, 3, CUT_AT + 3, again + 40)
+    assert len(steps_of(world, 0, again, again + 40)) > 20
+    assert steps_of(world, 0) == [*range(1, 151)]
 
 
 def test_no_schedule_with_an_outage_breaks_a_promise_or_hangs():

@@ -463,7 +463,7 @@ def test_streaming_pods_each_undo_a_trial_from_their_own_copy(monkeypatch):
 @pytest.mark.parametrize("is_seen", [False, True])
 def test_a_launch_that_starts_while_the_last_is_saving_waits_for_its_step(monkeypatch, is_seen):
     if not is_seen:  # Only its disk shows that it is still there.
-        monkeypatch.setattr(vacancy, "MAX_DOORS", 0)
+        monkeypatch.setattr(vacancy, "MAX_HOLDERS", 0)
         monkeypatch.setattr(Holders, "claimed", lambda *_: [])
     for moment in range(10):
         world = calm(steps=30, checkpoint_every=600)

@@ -90,10 +90,7 @@ def test_a_signal_costs_no_step_though_a_rank_with_state_is_busy_for_the_whole_g
         pytest.fail("the job went back")
 
 
-@pytest.mark.parametrize(
-    "resets",
-    [False, pytest.param(True, marks=fails("a firewall's reset looks like the lead's exit"))],
-)
+@pytest.mark.parametrize("resets", [False, True])
 def test_pods_that_rest_await_one_that_a_firewall_has_cut_off(resting, resets):  # noqa: F811
     world = resting([0, 0, 1, 1], steps=200)
     world.checkpoint_every = 600
@@ -108,20 +105,14 @@ def test_pods_that_rest_await_one_that_a_firewall_has_cut_off(resting, resets): 
 
     world.at(5, reject)
     assert world.run() and all(worker.returned for worker in world.ranks.values())
-    if given_up(world):
-        pytest.fail("its steps were done again")
-    assert judge(world) == []
+    assert not given_up(world) and judge(world) == []
 
 
-@fails("a firewall's refusal looks like a vacant door")
 def test_a_pod_that_trained_alone_is_awaited_behind_a_firewall(outage):  # noqa: F811
     world = outage([0, 0, 1, 1], steps=80)
     world.at(HEALED_AT - 1, world.network.cut, blocks := world.link_of(0), True)
     world.at(HEALED_AT + 15, world.network.heal, blocks)
-    assert world.run()
-    if any("did not await the pod that was alone" in it for it in judge(world)):
-        pytest.fail("its steps were done again")
-    assert judge(world) == []
+    assert world.run() and judge(world) == []
 
 
 @fails("only the lost lead knew how slow it is")

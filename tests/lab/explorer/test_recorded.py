@@ -26,12 +26,9 @@ OPEN = {
         6941043 6942070 6947011 6954325 6955040 6956293 6956369 6959038 6960043 6960053 6960347
         7300193 7300538 7301135 7301291 7301814"""
     ),
-    "was let go with step": seeds("6925021 6942076"),
-    "did steps|began behind": seeds("6955021 6957092"),
-    "began behind rank": seeds("""6922018 6923098 6931077 6960069 6960143 7301741"""),
-    "did not await the pod": seeds("6935082"),
-    "another lead has begun": seeds("6920024 6920031 6957073 6961162"),
-    "out of reach for": seeds("6938032 6957273"),
+    "did steps|began behind": seeds("6955021"),
+    "began behind rank": seeds("7301741"),
+    "another lead has begun": seeds("6920024 6920031 6961162"),
     "job's end|did not end": seeds("6931036 6931045 6954144 7301276"),
 }
 KNOWN = {seed: breach for breach, its in OPEN.items() for seed in its}

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from cotune.core.configuration import Setting
 from cotune.core.jobs import MAX_WEIGHT, JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import MAX_DOORS, MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
+from cotune.core.messages import MAX_DOORS, MAX_HOLDERS, MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
 from cotune.core.terms import Limits
 
 MAX_LIVE_JOBS = 4096
@@ -85,9 +85,10 @@ def report_fault(job: str, report: Report) -> str | None:
         counts += (count for position in (*held, request.stashed or ()) for count in position)
         counts += (*(request.holds or ()), *(request.upload or ()))
     counts += report.holds or ()
-    for doors in (report.doors, request.doors if request else ()):
+    own, holders = (request.doors, request.holders) if request else ((), ())
+    for doors, most in (report.doors, MAX_DOORS), (own, MAX_DOORS), (holders, MAX_HOLDERS):
         is_sound = (len(host) <= MAX_TEXT and 0 <= port < 2**16 for host, port in doors)
-        if len(doors) > MAX_DOORS or not all(is_sound):
+        if len(doors) > most or not all(is_sound):
             return "its workers' addresses are out of range"
     texts = [report.ending.why] if report.ending else []
     manifests = [report.checkpoint] if report.checkpoint else []

@@ -23,7 +23,7 @@ from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, GivenUp, Manifest
 from cotune.core.jobs import JobSpec
-from cotune.core.messages import GenerationRequest
+from cotune.core.messages import MAX_HOLDERS, GenerationRequest
 from cotune.tuning.policy import Decision
 
 
@@ -151,6 +151,9 @@ class Author:
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
             record = replace(record, carried=carried)
+        group, before = {*request.doors, *request.holders}, job.latest.doors + job.other_holders
+        left = tuple(it for it in before if it not in group and origin.carried)[:MAX_HOLDERS]
+        record = replace(record, holders=request.holders, earlier_holders=left)
         return replace(record, spec=spec, token=request.token, doors=request.doors)
 
 

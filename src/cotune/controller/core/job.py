@@ -40,6 +40,7 @@ from cotune.core.messages import (
     Update,
 )
 from cotune.core.overrides import NO_OVERRIDES, Overrides
+from cotune.core.tickets import Address
 from cotune.tuning.policy import Decision, JobView
 
 # An end is then written for a job whose lead has said goodbye, and that nobody has launched again.
@@ -247,6 +248,13 @@ class Job:
         return announced - 1 if announced else max(self.observed[1], self.checkpoint_step)
 
     @property
+    def other_holders(self) -> tuple[Address, ...]:
+        """Beside `doors`. Until it steps or saves, a generation may lack the state it carries."""
+        record, saved = self.latest, self.latest.unacknowledged or self.checkpoint
+        has_it = self.generation in (self.trace.position[0], saved and saved.generation)
+        return record.holders if has_it else record.holders + record.earlier_holders
+
+    @property
     def checkpoint(self) -> Manifest | None:
         kept = self.latest.checkpoints
         return kept[-1] if kept else None
@@ -344,6 +352,8 @@ class Job:
             overrides=saved.spec.overrides if saved.spec else NO_OVERRIDES,
             outdated=saved.generation * self.has_new_terms,
             asker_waited_s=self._asker_waited_s if evicts else 0.0,
+            holders=self.other_holders if evicts else (),
+            went_back=self.latest.went_back if evicts else 0,
         )
 
     def answer_inquiry(self, now: float) -> Update:

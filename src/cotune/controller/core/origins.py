@@ -96,17 +96,19 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     # A lead that slept may hold many steps that the job has left on purpose.
     own = request.holds[1] if request.holds and request.holds[0] >= job.latest.went_back else 0
     reach = max(origin.step, own) + REDONE_STEPS * bool(origin.carried or own)
-    # One that has applied a last step alone still holds all before it.
-    claims = (it for it in job.holders.claimed(now) if it[1] > reach)
-    # Others wait for such a sleeper, which may have a copy to save. It must not wait for itself.
-    claims = (it for it in claims if it[0] >= job.latest.went_back or not request.holds)
-    claimed = (it for it in claims if _leads_to((it[0], it[1] - REDONE_STEPS), job))
-    if claim := max(claimed, default=None):
+
+    def is_later(held: Position) -> bool:
+        # Others wait for a sleeper, which may have a copy to save. It must not wait for itself.
+        counts = held[0] >= job.latest.went_back or not request.holds
+        # One that has applied a last step alone still holds all before it.
+        return counts and held[1] > reach and _leads_to((held[0], held[1] - REDONE_STEPS), job)
+
+    if claim := max(filter(is_later, job.holders.claimed(now)), default=None):
         return claim
-    has_followed = request.live and request.live[0] == job.generation and not request.only_saves
+    # An outage may have come while it fetched the state, so that it holds an earlier one or none.
+    has_followed = _is_same_launch(job, request) and not request.only_saves
     may_be_outrun = has_followed and spec and spec.may_go_alone and not goes_back
-    may_be_outrun = may_be_outrun and not job.holders.are_gone(request, job.generation)
-    if may_be_outrun and job.holders.may_have_gone_alone(now):
+    if may_be_outrun and job.holders.may_have_gone_alone(now, request):
         return front
     # A generation that had none of this group may have taken steps that no leader has heard of.
     last = job.checkpoint
@@ -127,16 +129,20 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     is_unheard = job.holds_share and not job.progress.announced
     is_known &= not is_unheard
     # From afar, a firewall's refusal looks like a vacant door. That side needs a second witness.
-    has_witness = job.lease.has_hung_up or job.ended_generation >= job.generation
+    has_witness = job.lease.has_hung_up and not job.holders.may_be_firewall
+    has_witness |= job.ended_generation >= job.generation
     if job.holders.are_gone(request, job.generation) and (has_witness or not is_other_side):
-        if job.holders.have_just_gone(now) and wait_s:
+        if job.holders.have_just_gone(now, request) and wait_s:
             return front
-        if (not wait_s and (goes_back or is_known)) or len(doors) >= spec.workers:
+        tried = len(doors) + len(job.latest.holders) * (job.holders.tried > len(doors))
+        if (not wait_s and (goes_back or is_known)) or tried >= spec.workers:
             return None
         wait_s = job.lease.silent_after_s / 2  # For one whose door is not on file to speak up.
     elif not (goes_back or is_known):
         wait_s = max(min(wait_s + _UNSAVED_S * is_unheard, LONGEST_WAIT_S), job.lease.awaited_s)
-    return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
+    silences = (its for held, its in job.holders.silences(now).items() if is_later(held))
+    silence_s = min([job.lease.silence(now), *silences])
+    return front if job.holders.may_answer(now, request, silence_s < wait_s) else None
 
 
 def may_be_outdone(now: float, job: Job, request: GenerationRequest) -> bool:

@@ -146,6 +146,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     saves: int = 0
     # The era and serial of the write in which it ended well, or was cancelled as it trained.
     closed: tuple[str, int] | None = None
+    # The rest of the newest generation's doors; and those that it left behind, with its state.
+    holders: tuple[Address, ...] = ()
+    earlier_holders: tuple[Address, ...] = ()
 
     @property
     def is_live(self) -> bool:

@@ -66,6 +66,7 @@ _ALWAYS_COPIED_BYTES = 16 << 20
 _VAIN_SHARE = 0.3
 # After a step that takes longer than this share of it, the next begins with a snapshot.
 _SLOW_SHARE = 0.25
+_LOOK_S = 0.5
 
 _log = logging.getLogger(__name__)
 
@@ -403,9 +404,8 @@ class Tuned(Engine):
         trainer, boundary = self._trainer, self._boundary
         if self._groups_now() != self._groups:
             return _log.error("no launch could load a save, as the optimizer's groups have changed")
-        deadline = threading.Timer(self._grace_s, self._release)
-        deadline.daemon = True
-        deadline.start()
+        is_done = threading.Event()
+        threading.Thread(target=self._keep_deadline, args=(is_done,), daemon=True).start()
         try:
             with self._holding.earlier_weights():
                 doubt = self._other_state() or boundary.doubt()
@@ -417,7 +417,17 @@ class Tuned(Engine):
                     return self._say_unsaved(doubt)
                 self._save()
         finally:
-            deadline.cancel()
+            is_done.set()
+
+    def _keep_deadline(self, is_done: threading.Event) -> None:
+        """The grace stands still while a pod that follows has yet to take the last step."""
+        left_s, now = self._grace_s, time.monotonic()
+        while not is_done.wait(min(left_s, _LOOK_S)):
+            before, now = now, time.monotonic()
+            left_s -= 0.0 if self._notice.awaits_others() else now - before
+            if left_s <= 0:
+                return self._release()
+        return None
 
     @contextlib.contextmanager
     def _serving(self) -> Iterator[None]:
@@ -522,7 +532,7 @@ class Tuned(Engine):
     def _save(self) -> None:
         if not self._preemption.pending:
             self._preemption.due.clear()
-            self._loop.tell(self._notice.give)
+            self._loop.tell(lambda: self._notice.give(can_wait=True))
         with self._serving():
             while not self._preemption.due.is_set():
                 if isinstance(request := self._receive(), Call) and not self._trainer.has_left:

@@ -64,6 +64,8 @@ class Inventory:
             once_landed = replace(last, updated=0, revised=0, spread=spread)
             self._live |= dict.fromkeys(self.landing, once_landed)
         self.lost_pods = lost_pods(self._live, answers)
+        # Those that have their own part of the last step, if only in a stash, need no backup.
+        exact = set[int]()
         if has_rank_state and last:
             exact = {rank for rank, its in answers.items() if _own_progress(its) == last.progress}
             self.without_state = everyone - self._live.keys() - exact
@@ -80,9 +82,9 @@ class Inventory:
         if personal and last:
             since = last.progress[0]
             fresh = {rank for rank, part in self._backups.items() if part.generation >= since}
-            if lacking := everyone - self._live.keys() - fresh:
+            if lacking := everyone - self._live.keys() - fresh - exact:
                 self.wanted = Wanted(tuple(sorted(lacking)), since)
-        if personal and everyone - self._live.keys() - self._backups.keys():
+        if personal and everyone - self._live.keys() - self._backups.keys() - exact:
             self._give_up("unusable")
         needed = everyone if personal or has_rank_state else set()
         if needed - self._copy.keys() or not all(self._holders(self._copy)):

@@ -111,12 +111,20 @@ class Naps:
 
     def __init__(self, now: float) -> None:
         self._awake_at, self._count = now, 0
+        self._last = now, now
 
     def count(self, now: float) -> int:
         """Must be called more often than `LONG_S`."""
-        self._count += now - self._awake_at >= self.LONG_S
+        if now - self._awake_at >= self.LONG_S:
+            self._count, self._last = self._count + 1, (self._awake_at, now)
         self._awake_at = now
         return self._count
+
+    def just_slept_s(self, now: float) -> float:
+        """The length of a nap that has only just ended. What it hears now may be as old."""
+        self.count(now)
+        began, ended = self._last
+        return ended - began if now - ended < self.LONG_S else 0.0
 
 
 class Usual:

@@ -24,6 +24,7 @@ from cotune.core.measurements import Measurement
 from cotune.core.messages import (
     KEEPALIVE_S,
     LEDGER_BEHIND,
+    MAX_DOORS,
     MAX_TEXT,
     REDONE_STEPS,
     REPORT_GAP,
@@ -97,7 +98,7 @@ class Lead:
         self._offers = saves
         # Of its last request; and those of the generation before that it need not wait for.
         self._doors: tuple[Address, ...] = ()
-        self._search = Search()
+        self._search, self._went_back = Search(), 0
         self._alarmed: Reason | None = None
         self._spec: JobSpec | None = None
         self._request: GenerationRequest | None = None
@@ -218,10 +219,11 @@ class Lead:
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
         self._overrules_at = now + LATER_STEPS_AWAITED_S * (not whole) if unopposed else inf
+        doors, holders = doors[:MAX_DOORS], doors[MAX_DOORS:]
         rest = doors, stashed, self._holds or held[0], stashed_life, only_saves, unheard_pods
         upload = upload if self._snapshots.is_under_way else None
         self._request = GenerationRequest(
-            after, token, spec, cause, held[0], held[1], *rest, upload, lost
+            after, token, spec, cause, held[0], held[1], *rest, upload, lost, holders
         )
         return self._follow_ledger(now) or self._report(now)
 
@@ -325,7 +327,9 @@ class Lead:
     def go_alone(self, now: float, last: Begin) -> list[Work]:
         """From the `last_step`. It withdraws any request, and takes no snapshot."""
         assert self._in_force
-        self._is_alone, carried = True, self.last_step
+        # The spine may have failed before the last generation had opened.
+        carried = last.carried if last.carried and last.carried == self._holds else self.last_step
+        self._is_alone = True
         configuration = replace(self._in_force, effective_step=self._announced)
         begin = Begin(configuration, self.saved, carried, life=last.life, overrides=last.overrides)
         return [*self.end_generation(now), begin]
@@ -495,7 +499,7 @@ class Lead:
             return self._stop(deleted) if update.life > self._entry.life else []
         if words := contradiction(self._entry, update):
             testimony = Report(
-                self._witnessed, entry=self._entry, spec=self._spec, doors=self._doors
+                self._witnessed, entry=self._entry, spec=self._spec, doors=self._doors[:MAX_DOORS]
             )
             return [*self._alarm(Reason(LEDGER_BEHIND, words)), testimony]
         if refusal := update.refusal:
@@ -517,7 +521,8 @@ class Lead:
         if update.resend:
             work += self.connected(now)
         if self._request and update.evicted:
-            work += self._try_doors(now, update.evicted, update.doors)
+            self._went_back = update.went_back
+            work += self._try_doors(now, update.evicted, update.doors, update.holders)
         # Last, as carrying it out makes a new request, which a `Begin` would be taken to answer.
         return work + eviction
 
@@ -547,12 +552,14 @@ class Lead:
     def _age_s(self, now: float) -> float:
         return 0.0 if self._launched_at is None else now - self._launched_at
 
-    def _try_doors(self, now: float, generation: int, doors: Sequence[Address]) -> list[Work]:
-        unknown, work = self._search.of(generation, doors), []
+    def _try_doors(
+        self, now: float, generation: int, doors: Sequence[Address], holders: Sequence[Address]
+    ) -> list[Work]:
+        unknown, work = self._search.of(generation, (*doors, *holders)), []
         if set(doors) & set(self._doors):  # No two can listen at one address.
             work = self.vacated(now, generation)
-        to_try = doors if generation > self._vacated else unknown
-        return [*work, *(Knock(generation, door) for door in to_try)]
+        to_try = dict.fromkeys((*doors, *unknown) if generation > self._vacated else unknown)
+        return [*work, *(Knock(generation, door, door not in doors) for door in to_try)]
 
     def give_way(self, now: float) -> list[Work]:
         self._offers = False
@@ -561,14 +568,17 @@ class Lead:
     def outlive(self, generation: int) -> None:
         self._outlived = generation
 
-    def found(self, now: float, knock: Knock, holds: Position | None) -> list[Work]:
-        """What the process at a door holds; nothing, also if there is none."""
+    def found(
+        self, now: float, knock: Knock, holds: Position | None, is_proof: bool = True
+    ) -> list[Work]:
+        """What the process at a door holds; nothing, also if there seems to be none."""
         if not (request := self._request):
             return []
         own = [held[1] + REDONE_STEPS for held in (request.holds, request.stashed) if held]
-        is_later = holds and holds[1] > max([self.checkpoint_step, *own])
+        is_kept = holds and holds[0] >= self._went_back
+        is_later = holds and is_kept and holds[1] > max([self.checkpoint_step, *own])
         is_of_use = bool(is_later and (self._saves or request.live))
-        is_over = self._search.note(knock.generation, knock.door, is_of_use)
+        is_over = self._search.note(knock.generation, knock.door, is_of_use, is_proof)
         return self._report(now) if is_over else []
 
     def awaits_save_of(self, held: Position | None) -> bool:
@@ -740,6 +750,8 @@ class Lead:
                     is_stuck=is_stuck,
                     deserted=self._search.deserted,
                     sighted=self._search.take_sighting(),
+                    tried=self._search.doors if self._search.deserted else 0,
+                    may_be_firewall=self._search.may_be_firewall,
                     standstill=self._standstill,
                     winding_down_s=self._winding_down_s,
                     joining=self._joining,

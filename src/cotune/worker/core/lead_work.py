@@ -50,6 +50,8 @@ class Knock(Struct, frozen=True):
 
     generation: int
     door: Address
+    # It is one of `Update.holders`, of which only `found` is to be told.
+    only_holds: bool = False
 
 
 class Evicted(Struct, frozen=True):

@@ -64,7 +64,9 @@ class ControllerLink:
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
         self._began_at, self._cut_off_at = self._clock(), -math.inf
-        self._stepped_at = -math.inf
+        self._stepped_at, self._holdings = -math.inf, context.holdings
+        # Until when it had heard no leader at all, if that was for long.
+        self._unled_until, self._has_had_leader = -math.inf, False
         self._queue, self._traffic = ReportQueue(), CONTROL_TRAFFIC.get(None)
         self._timer: asyncio.TimerHandle | None = None
         # To a new launch that passes this lead's reports on; and the task that does so for another.
@@ -110,7 +112,8 @@ class ControllerLink:
         report = replace(report, epoch=_EPOCH)
         if report.request and not report.generation:
             since = self._stepped_at if self._stepped_at > -math.inf else self._began_at
-            report = replace(report, cut_off_s=max(0.0, self._cut_off_at - since))
+            until = max(self._cut_off_at, self._unled_until)
+            report = replace(report, cut_off_s=max(0.0, until - since))
         if self._uplink.older:
             report = replace(report, spec=report.spec and report.spec.for_0_5_1())
             if request := report.request:
@@ -152,18 +155,24 @@ class ControllerLink:
         await self._calls.stop()
 
     def _on_leader(self) -> None:
+        if not self._has_had_leader and self._clock() - self._began_at > _HEARING_S:
+            self._unled_until = self._clock()
+        self._has_had_leader = True
         self._perform(self._lead.connected(self._clock()))
 
     async def _knock(self, at: Knock) -> None:
         found, lead = await knock(self._ticket, at.door), self._lead
-        if found == "silent":
-            return self._perform(lead.unanswered(self._clock(), at.generation))
-        if found == "vacant":
-            hear = lead.vacated if is_on_machine_of(lead.doors, at.door) else lead.unanswered
+        is_beside = found == "vacant" and is_on_machine_of(lead.doors, at.door)
+        if isinstance(found, str) and not at.only_holds:
+            hear = lead.vacated if is_beside else lead.unanswered
             self._perform(hear(self._clock(), at.generation))
-        elif found.lead and lead.awaits_save_of(found.holds):
-            self._offer_proxy(seen_from(found.home or at.door, found.lead[1]))
-        self._perform(lead.found(self._clock(), at, None if found == "vacant" else found.holds))
+        if found == "vacant":
+            is_proof = is_beside or self._holdings.has_lead_exited
+            self._perform(lead.found(self._clock(), at, None, is_proof))
+        elif found != "silent":
+            if found.lead and lead.awaits_save_of(found.holds):
+                self._offer_proxy(seen_from(found.home or at.door, found.lead[1]))
+            self._perform(lead.found(self._clock(), at, found.holds))
 
     def _offer_proxy(self, door: Address) -> None:
         if not self._proxying or self._proxying.done():

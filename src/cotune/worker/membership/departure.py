@@ -10,6 +10,7 @@ from cotune.core.measurements import Measurement
 from cotune.worker.context import Context
 from cotune.worker.core.life import Exit
 from cotune.worker.core.round_messages import Held
+from cotune.worker.recovery.busy_script import BusyScript
 from cotune.worker.recovery.opening import Opening
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.trainer import TakesRoom, Unsavable
@@ -29,6 +30,7 @@ class Departure:
 
     `on_done` is called when the lead has done what it can, and the rest is in the stash.
     Unless a save `is_whole`, it may lack a rank's own part, which only the stash then has.
+    A worker that has `slept_s` may have been signalled that long ago.
     """
 
     def __init__(
@@ -39,6 +41,7 @@ class Departure:
         setbacks: Callable[[], Sequence[Measurement]],
         on_done: Callable[[], None],
         uploader: Uploader,
+        slept_s: float = 0.0,
     ) -> None:
         self._uploader, self._clock = uploader, asyncio.get_running_loop().time
         self._began_at = context.holdings.departure_began_at = self._clock()
@@ -48,6 +51,8 @@ class Departure:
         self._is_whole = self.is_overdue = False
         # The state that has been stashed, or could not be.
         self._tried: Held | None = None
+        # That was for lack of its script, which may yet come back.
+        self._lacked_script, self._slept_s = False, slept_s
         self._task = context.tasks.start(self._run())
 
     def release(self, saved_step: int | None, is_whole: bool) -> bool:
@@ -76,7 +81,7 @@ class Departure:
     async def _run(self) -> None:
         with self._holdings.stash.claimed():  # A launch that took the stash up would end the save.
             with contextlib.suppress(TimeoutError):
-                overdue_s = OVERDUE_SHARE * self._context.placement.grace
+                overdue_s = OVERDUE_SHARE * self._context.placement.grace - self._slept_s
                 async with asyncio.timeout(overdue_s):
                     await self._released.wait()
             self.is_overdue = True
@@ -98,14 +103,17 @@ class Departure:
     async def _keep_stashed(self) -> None:
         while (live := self._unsaved) or not self._released.is_set():
             if live:
+                self._tried = None
                 self._tried = await _stash(
                     self._context, live, self._setbacks(), lambda: self._unsaved and self._steady()
                 )
+                self._lacked_script = not BusyScript(self._context).has_whole_step
             await asyncio.sleep(_POLL_S)
 
     @property
     def _unsaved(self) -> Held | None:
-        live, tried = self._holdings.live, self._tried
+        is_back = self._lacked_script and BusyScript(self._context).has_whole_step
+        live, tried = self._holdings.live, None if is_back else self._tried
         if not live or (tried and tried.progress == live.progress):
             return None
         # Other pods may have landed the next step, which they cannot resume without this one.

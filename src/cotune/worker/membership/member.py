@@ -10,6 +10,7 @@ from math import inf
 import msgspec
 from msgspec.structs import replace
 
+from cotune.core.configuration import Position
 from cotune.core.errors import CotuneError, InputError, Unlike, Unsound
 from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
@@ -53,7 +54,7 @@ from cotune.worker.recovery.offering import offer_as_stash
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
-from cotune.worker.trainer import TakesSnapshots, is_in_step
+from cotune.worker.trainer import HasOwnPart, TakesSnapshots, is_in_step
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -93,6 +94,8 @@ class Member:
         self._rest: Rest | None = None
         self._setback = Setback(())
         self._saved_step: int | None = None
+        # The `progress` of the last state whose save it took part in.
+        self._gave_part_of: Position | None = None
         # A new lead would take it for another group's, and wait for that.
         self._unused_generation = 0
         # The roll call heard last, and what belongs to the one answered last.
@@ -101,6 +104,7 @@ class Member:
         self._present: Present | None = None
         self._generation: Generation | None = None
         self._clock = asyncio.get_running_loop().time
+        self._holdings.born_at = self._clock()
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
         self._is_unsure = self._lacks_ranks = False
@@ -244,15 +248,29 @@ class Member:
         self._exit.on("part")
         may_stash = self._exit.state == "parting" and self._placement.keeps_checkpoints
         if saved_step is not None and may_stash and self._start:
+            self._note_save(saved_step)
             self._on_resigned()
             await self._depart().conclude(saved_step, self._is_whole)
+
+    def _note_save(self, saved_step: int | None) -> None:
+        """If its last step was saved without this worker, only a stash can have its own part."""
+        live, start = self._holdings.live, self._start
+        if not (live and start and isinstance(self._context.trainer, HasOwnPart)):
+            return
+        # A training generation is at a saved step only if it began there, or has finished.
+        has_loaded_it = not start.carried and live.position[1] < start.configuration.effective_step
+        if self._standing.state == "participating" or has_loaded_it:
+            self._gave_part_of = live.progress if live.position[1] == saved_step else None
+        elif live.position[1] == saved_step and live.progress != self._gave_part_of:
+            self._holdings.left_out_of = live.progress
 
     def _depart(self) -> Departure:
         if not self._departure:
             if not self._exit.is_final:
                 self._exit.on("leave")
             hooks = self._steady, lambda: self._setback.steps, self._notice.release
-            self._departure = Departure(self._context, self._exit, *hooks, self._uploader)
+            slept_s = self._naps.just_slept_s(self._clock())
+            self._departure = Departure(self._context, self._exit, *hooks, self._uploader, slept_s)
         return self._departure
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
@@ -270,6 +288,7 @@ class Member:
         self._send(hello)
         channel.await_news(True)
         channel.last_word, led_by = msgspec.msgpack.encode(Goodbye()), None
+        rests = False
         for uploaded in self._uploader.reports:
             self._send(uploaded)
         if self._notice.has_left:
@@ -282,6 +301,8 @@ class Member:
             try:
                 order: FromLead = _decode(await channel.receive())
             except ChannelClosed:
+                has_generation = led_by is not None or rests
+                self._holdings.has_lead_exited |= has_generation and channel.was_closed_by_peer
                 if led_by is not None and channel.was_closed_by_peer:
                     self._holdings.exited.add(led_by)
                 elif led_by is not None:
@@ -309,7 +330,7 @@ class Member:
                         _log.warning(
                             "rank %d rests, while another pod trains", self._placement.rank
                         )
-                    self._rest = order
+                    self._rest, rests, self._holdings.has_lead_exited = order, True, False
                     channel.await_news(False)
                     self._succession.rest(order)
                 case Ration(share) if self._generation:
@@ -328,6 +349,7 @@ class Member:
                     return None
                 case Released():
                     self._saved_step = saved_step = order.saved_step
+                    self._note_save(saved_step)
                     self._holdings.signals_began_at = -inf
                     self._unused_generation = max(self._unused_generation, order.unused)
                     if self._departure and not self._departure.release(saved_step, self._is_whole):
@@ -465,6 +487,7 @@ class Member:
             first_step=holdings.first_step or ORIGIN,
             absent_extras=self._succession.absent_extras,
             rested_in=self._rest.generation if self._rest else 0,
+            first_data=trainer.first_data,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -495,6 +518,7 @@ class Member:
             self._hello = replace(self._hello, is_spare=False, standby=None)
             self._rest = self._rest if start.saving else None
             self._holdings.exited.clear()
+            self._holdings.has_lead_exited = False
             self._holdings.beginning = start.beginning
             self._holdings.job_has_rank_state |= start.has_rank_state
             self._succession.started(start)

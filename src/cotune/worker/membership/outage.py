@@ -7,6 +7,7 @@ generation carries them, so another group that is given one first wins. See jour
 
 from math import inf
 
+from cotune.core.configuration import Position
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_messages import Present, Start
 from cotune.worker.core.round_roster import MINORITY_WAITS_S, Roster
@@ -27,13 +28,17 @@ class Outage:
         # Of the last generation, if it may go on alone: the ranks of this pod, and the other pods.
         self._ranks, self._others = set[int](), set[int]()
         self._stuck_since, self._until = inf, -inf
+        # The last step, which that generation was to take over from the workers' memory.
+        self._carried: Position | None = None
 
     def enter(self, start: Start) -> None:
         if not start.is_alone:
             ranks = start.participants if start.may_go_alone else ()
             self._ranks = {rank for rank in ranks if start.pods[rank] == self._pod}
             self._others = {start.pods[rank] for rank in ranks} - {self._pod}
-            self._until = -inf
+            self._until, carried = -inf, start.carried
+            is_live = carried and carried.shards is None and not (carried.stashed or start.saving)
+            self._carried = carried.position if carried and is_live else None
 
     def lasts(self, now: float) -> bool:
         """Whether the job has no better way to train."""
@@ -54,6 +59,10 @@ class Outage:
     def group(self) -> dict[int, Present] | None:
         """The pod's answers, if all its ranks hold the last step that was decided."""
         step, answers = self._lead.last_step, self._roster.answers
+        # Its opening commits only once the other pods have fetched the state.
+        held = {its.live.position for its in answers.values() if its.live}
+        if step and step not in held and self._carried and self._carried[1] == step[1]:
+            step = self._carried
         level = {
             rank: its
             for rank in sorted(self._ranks)

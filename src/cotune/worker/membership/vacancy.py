@@ -4,7 +4,8 @@ A generation needs all its workers, and each keeps its door open for as long as 
 door whose machine answers that nothing listens there shows that the generation is over. But a
 firewall gives that answer too, so it counts only from a machine of the new worker group. Behind any
 other door it may be cut off and training, at half its rate, so the next launch takes the rest.
-That its steps are gone too takes every door: each is vacant, or has nothing later.
+That its steps are gone too takes every door: each is vacant, or has nothing later. For that, a
+refusal from afar counts too once the lead has been seen to exit, which no firewall imitates.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Literal
 
-from cotune.core.messages import MAX_DOORS, ON_MACHINE, machine_of
+from cotune.core.messages import MAX_HOLDERS, ON_MACHINE, machine_of
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
 from cotune.worker.core.round_messages import Present, Whereabouts
@@ -21,7 +22,7 @@ from cotune.worker.placement import Placement
 
 
 def landmarks(place: Placement, answers: Mapping[int, Present]) -> tuple[Address, ...]:
-    """A few of a group's doors, in as many pods and on as many machines; its veterans' first."""
+    """A group's doors. The first are of as many pods and machines as can be, and of veterans."""
     met: Counter[int | str] = Counter()
     order = []
     for rank in sorted(answers, key=lambda rank: (answers[rank].is_new, rank)):
@@ -30,7 +31,7 @@ def landmarks(place: Placement, answers: Mapping[int, Present]) -> tuple[Address
         met.update([its.pod, door.host])
     with contextlib.suppress(OSError):
         for controller in place.ticket.controllers[:1]:
-            chosen = (door for *_, door in sorted(order)[:MAX_DOORS])
+            chosen = (door for *_, door in sorted(order)[:MAX_HOLDERS])
             return tuple(Address(_numeric(host, controller), port) for host, port in chosen)
     return ()
 

@@ -319,7 +319,8 @@ class Watchdog:
         would_go_back = bool(live and not pods.issuperset(live.pods))
         has_waited = now - (since or self._whole_at) > wait_s(self._placement.checkpoint_every)
         has_state = not self._holders or not self._holders.isdisjoint(ranks)
-        is_quorum = bool(ranks) and self._roster.suffice(now, {*ranks, *self._roster.resting})
+        left = {*ranks, *self._roster.resting}
+        is_quorum = bool(left) and self._roster.suffice(now, left)
         return is_quorum and has_state and (has_waited or not would_go_back)
 
 

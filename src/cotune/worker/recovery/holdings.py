@@ -53,6 +53,7 @@ class Holdings:
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self.first_step: Position | None = None
+        self.born_at = 0.0
         self.applied_at: float | None = None
         self._was_written = False
         # A worker that goes before then may have left a stash, as one was about to be ended.
@@ -69,6 +70,8 @@ class Holdings:
         self.unfinished: Position | None = None
         # Ranks of its last generation whose machines have closed their channel with no `Goodbye`.
         self.exited: set[int] = set()
+        # So has that of the lead of the last generation that it was in, or rested in.
+        self.has_lead_exited = False
         # A `Start` has said that some rank has `state`, which the job cannot go on without.
         self.job_has_rank_state = False
         self.backups: dict[int, OwnPart] = {}
