@@ -82,8 +82,8 @@ class TreeAttempt:
         self._tasks.clear()
         self.post.work.stop()
         self.post.clear()
-        # A generation's last attempt is part of a cycle, which must not keep the machine's sum.
-        self.reducer.result = np.empty(0, np.float32)
+        # A generation's last attempt is part of a cycle, which must keep no sum or lane.
+        self.reducer.result = self.reducer.gradient = np.empty(0, np.float32)
         if self._seat.slots:
             self._seat.slots.end()
 
