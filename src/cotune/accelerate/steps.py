@@ -15,6 +15,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.accelerate.data import note_place
+from cotune.accelerate.first_pass import FirstPass
 from cotune.accelerate.job import AcceleratorJob
 from cotune.core.errors import CotuneError
 from cotune.torch import Step
@@ -49,6 +50,7 @@ class Steps:
         self._gradient: dict[int, Tensor] = {}
         if job.ticket:  # No other aborts a step.
             job.gradients.on_added = self._keep
+        self._first_pass = FirstPass(job)
         self._deferred: list[Callable[[], None]] = []
         # Schedulers' steps that wait for the update to show how many are due.
         self._early: list[Callable[[], None]] = []
@@ -70,7 +72,7 @@ class Steps:
             return self._decline(step)
         while (step := self.step or step).has_more or self.ahead:
             if not self.ahead:
-                batch = step.next_batch()
+                batch = self._first_pass.next_batch(step)
                 self._accelerator.sync_gradients = not step.has_more
             elif len(later := step.peek(self.ahead)) == self.ahead:
                 batch = later[-1]
@@ -87,7 +89,8 @@ class Steps:
             unseen = len(step.loaded) - self.ahead + 1
             self._loader.end_of_dataloader = not (unseen or job.data.more)
             note_place(self._loader, skipped + job.batches_done + _rows(step, unseen))
-            yield batch
+            with self._first_pass.awaited():
+                yield batch
             self.end_update()
             job.refuse_changes()
         if step.is_twin:
@@ -159,6 +162,7 @@ class Steps:
         assert step
         self._accelerator.sync_gradients = bool(self._left_over) or not step.has_more
         self.ahead -= 1
+        self._first_pass.has_ended()
         job.modes.note()
         booked, own = loss.item(), self._accelerator.gradient_accumulation_steps
         self._losses += [booked] * (not step.is_replica)

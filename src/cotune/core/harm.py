@@ -35,6 +35,7 @@ class Doubt(StrEnum):
     EDITS = "its script changes the gradient's direction"
     FALLING_RATE = "its learning rate has fallen"
     OTHER_CLIP = "its script clips by something other than the gradient's norm"
+    ADDED_TERM = "its script adds to the gradient, or changes single values of it"
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
     DRIFT = "its pods drift further apart than its tolerance allows, at any bits"

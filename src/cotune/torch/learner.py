@@ -45,7 +45,6 @@ from cotune.torch.update.caution import (
 )
 from cotune.torch.update.churn import Churn
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.risen_loss import RisenLoss
 from cotune.torch.update.second_pass import BEGINS
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -132,7 +131,6 @@ class Learner(Generic[Batch]):
     # The harm that its drift is held to, if it minds that.
     allowance: float = 0.0
     travel: Travel = field(init=False)
-    _risen_loss: RisenLoss = field(default_factory=RisenLoss)
     # The owner's steps in all, if that is known.
     _length: float = math.inf
     target_watch: TargetWatch | None = None
@@ -188,6 +186,7 @@ class Learner(Generic[Batch]):
         """Before any restore, which puts `max_steps` into the batches that the job counts in."""
         self.goal, self._budget = goal, StepBudget(goal.max_steps, self.updater.schedule.own_batch)
         self.state.own["budget"], self.state.target = self._budget, self._target
+        self.state.average.is_judged = goal.script_judges
 
     @property
     def reached_target(self) -> bool:
@@ -237,7 +236,6 @@ class Learner(Generic[Batch]):
         self._count_budget()
         if progress.step != left.step:
             self.travel.start_over()
-            self._risen_loss = RisenLoss()
         if progress.step and not progress.scales_means:
             self.loss_scale.adapt_to_means(progress.samples_seen / progress.step / self.workers)
             progress.scales_means = True
@@ -343,6 +341,8 @@ class Learner(Generic[Batch]):
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
         # Only a sum shows whether all ranks end. And no later step could carry another pod's word.
         self.mirror.objects |= self.mirror.is_on and (ends or self._awaits_word)
+        # Nor could one give back what that pod judged just before the pods united.
+        self.mirror.objects |= self.mirror.is_on and bool(self.state.average.kept("average"))
         objects = self.mirror.objects or self.resizer.objects
         votes = more, self.asks_to_stop, self.claims_target, objects
         sums = count, loss, micro_batches, samples
@@ -460,14 +460,19 @@ class Learner(Generic[Batch]):
         self.updater.edits.has_turned |= bool(tally.edits.any())
         average.notice_writes()
         if tally.reached_by_latest:
-            average.start_over()
+            average.drop("average")
         if tally.count > 0 and not commit.non_finite_ranks:
+            # No shard could hold a second set of sliced weights.
+            if tally.reached and not (average.kept("average") or self.state.slices.count):
+                weights = self.gradients.parameters
+                average.keep({it: it.data.to(torch.float32, copy=True) for it in weights})
             self.estimate_noise(tally)
             self.updater.lookahead.watch(tally.norm_sketch)
             with self.replica.over_update(), self._churn.over_update(minds_churn):
                 result = yield from self.updater.update(self.state.progress, tally, result)
-        if tally.reached and average.kept("average"):  # It was judged just before the pods united.
+        if tally.reached and average.kept("average"):  # It ends with the model that was judged.
             average.show("average")
+            self.buffers.undo()
             offer.buffers = {}
         average.drop("average")
         return self.conclude(result, tally, offer)
@@ -570,7 +575,7 @@ class Learner(Generic[Batch]):
             if self.allowance:
                 given = self.allowance, setting.kind.pods_differ
                 self.travel.observe(tally.count / len(self.pod_shares), *given)
-                has_risen = self._risen_loss.observe(result.loss, *given)
+                has_risen = progress.risen_loss.observe(result.loss, *given)
                 self.updater.premises.note(Doubt.RISEN_LOSS, has_risen)
             if not setting.kind.pods_differ:
                 progress.drift.rest(progress.step)
@@ -636,7 +641,8 @@ class Learner(Generic[Batch]):
         held_out_loss, self.held_out_loss = self.held_out_loss, None
         is_cleared = self.travel.allows_streaming if self.allowance else None
         is_late = self._length - own_steps <= FEWEST_LEFT and not result.setting.kind.pods_differ
-        is_cleared = is_cleared and not (self.updater.edits.are_odd or is_late)
+        edits = self.updater.edits
+        is_cleared = is_cleared and not (edits.are_odd or edits.has_added or is_late)
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,

@@ -49,6 +49,7 @@ class SessionStep(Generic[Batch]):
         self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
         self.data, self.sizes = learner.batches, learner.resizer
         self.gradients, self.buffers = learner.gradients, learner.buffers
+        self.updater = learner.updater
         self.pass_writes, self.mirror = learner.pass_writes, learner.mirror
         # The present micro-batch is also another worker's, which is the one to count it.
         self.is_replica = False
@@ -86,10 +87,14 @@ class SessionStep(Generic[Batch]):
         """In a twin, in place of the update. Its worker need then not wait for its next turn."""
         self._engine.end_backward()
 
-    def next_batch(self) -> Batch:
-        """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
+    def next_batch(self, begins: bool = True) -> Batch:
+        """Call it only if the step `has_more`. Iterating also lets the backward pass be sent.
+
+        Unless it `begins` the step, call `begin` before the batch's pass.
+        """
         self.peek(1)
-        self._begin()
+        if begins:
+            self.begin()
         self.pass_writes.before_pass()
         self.is_replica = self.mirror.is_replica(self.given)
         self.mirror.begin_pass(self.given)
@@ -168,7 +173,7 @@ class SessionStep(Generic[Batch]):
             raise CotuneError("end the step after the loop over its micro-batches, not inside")
         learner, counted = self._learner, self._learner.state.progress.first_batches
         self.committed, self._awaits_loss = True, False
-        self._begin()
+        self.begin()
         self.mirror.end_pass()
         self.pass_writes.end()
         self._engine.end_backward()
@@ -255,7 +260,7 @@ class SessionStep(Generic[Batch]):
         self._samples += samples
         return batch
 
-    def _begin(self) -> None:
+    def begin(self) -> None:
         """No sooner, as a script may evaluate at the top of its loop."""
         if not self._has_begun:
             self._has_begun = True

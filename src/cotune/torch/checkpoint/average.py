@@ -3,6 +3,9 @@
 At a constant rate those wander about the best ones, so their average reaches a target sooner.
 journal/averaged-weights.md has the figures. A checkpoint holds both sets: its model is the one that
 the script saw.
+
+A job that has reached its target ends with the weights that its script judged. So those stand in an
+average's place too, wherever a settling or a step moves the model before all ranks have heard.
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -35,6 +38,8 @@ class Average:
         self._weights, self._digest = weights, digest
         # The job ends only at a target that its script judges.
         self.is_wanted = False
+        # Its script judges a target, whatever else may end it.
+        self.is_judged = False
         # A streaming worker sets this. It gives the latest weights while the model has the average.
         self.latest: Callable[[], Mapping[Tensor, Tensor]] = dict
         self._kind: Kind = "average"
@@ -69,17 +74,25 @@ class Average:
     def kept(self, kind: Kind) -> Mapping[Tensor, Tensor]:
         return self._kept if kind == self._kind else {}
 
+    def keep(self, judged: Mapping[Tensor, Tensor]) -> None:
+        """A copy of the weights that are about to move. Call `follow` once they have."""
+        self._kind, self._kept = "average", dict(judged)
+
+    def follow(self, digest: int) -> None:
+        """The job itself has moved the model's weights, to those."""
+        self._seen = digest
+
+    def before_landing(self, tree: dict[str, Any], moves: Sequence[Mapping[int, Tensor]]) -> None:
+        """Of a state that was saved with no settling, once its model has been loaded."""
+        if self.is_judged and any(moves) and not tree.keys() & {"latest", "average"}:
+            tree["average"] = {n: self._weights[n].data.clone() for n in set().union(*moves)}
+
     def notice_writes(self) -> None:
         """Between steps."""
         self._kept = self._unless_written()
 
     def _unless_written(self) -> dict[Tensor, Tensor]:
         return self._kept if self._kept and self._digest() == self._seen else {}
-
-    def start_over(self) -> None:
-        """A kept average becomes the weights that the model holds."""
-        for weight, average in self.kept("average").items():
-            average.copy_(weight.data)
 
     def drop(self, kind: Kind) -> None:
         if kind == self._kind:

@@ -39,6 +39,7 @@ from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
 from cotune.torch.checkpoint.trees import as_tensor, with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
+from cotune.torch.update.risen_loss import RisenLoss
 from cotune.torch.update.second_pass import SecondPass
 from cotune.torch.update.several import members
 from cotune.worker.core.outliers import Baseline
@@ -91,6 +92,8 @@ class Progress(msgspec.Struct):
     # As in `Signals`.
     rate_has_fallen: bool = False
     counts_steps: bool = False
+    # Each group's in the last update, as in `Rates.used`.
+    last_rates: tuple[float, ...] = ()
     # The part of `samples_seen` that made up for harm, which the schedule does not count.
     extra_seen: int = 0
     # Spans of this epoch's order, past `position`, whose gradients the weights hold already: a
@@ -117,6 +120,7 @@ class Progress(msgspec.Struct):
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
     drift: Drift = msgspec.field(default_factory=Drift)
+    risen_loss: RisenLoss = msgspec.field(default_factory=RisenLoss)
     second_pass: SecondPass = msgspec.field(default_factory=SecondPass)
     # Of mirrored micro-batches. It follows from how the first lead's script had seeded PyTorch.
     seed: int = 0
@@ -406,6 +410,7 @@ class TrainingState:
                 ratio, progress.schedule_workers = ratio * workers / (had or workers), workers
             counts[at] = round(counts[at] * ratio)
         progress.rate_cuts = schedule.course.replay(counts, progress.rate_cuts)
+        progress.last_rates = ()
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)
@@ -457,6 +462,7 @@ class TrainingState:
         buffers = with_own_notes(tree.get("buffers", {}), (progress.step, self._rank), *notes)
         self._load("model", parts.pop("model"), saved)
         self.loaded_digest = self.digest() if any(unlanded) else 0
+        self.average.before_landing(tree, unlanded)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)
         refitted = "recipe" in own and self._admit(own["recipe"], other_batch, progress, saved)

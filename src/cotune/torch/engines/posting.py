@@ -201,7 +201,7 @@ class PostingTrainer(Hooks):
         return self.start.note()
 
     def close(self) -> None:
-        pass
+        self.streamed.close()
 
     def assign(self, assignment: Assignment) -> None:
         self._assignment = assignment

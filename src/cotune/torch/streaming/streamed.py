@@ -28,6 +28,7 @@ from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.streaming import buffer_deltas, pod_reports, resting, symptoms
+from cotune.torch.streaming.bounds import BoundWatch
 from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.moments import Moments
@@ -78,6 +79,7 @@ class Streamed:
         self._few, self._signs = Glimpse(parameters), 0
         # If they may: those weights before the step under way.
         self._unwritten: Floats | None = None
+        self._bounds = BoundWatch(parameters)
         self._swings = symptoms.SwingingStatistics()
         self._idleness = symptoms.IdleTensors([each.numel() for each in parameters])
         saved = learner.state.pod_shards
@@ -112,6 +114,9 @@ class Streamed:
         # The last step was taken back, so its late pieces must not land.
         self._was_void = False
 
+    def close(self) -> None:
+        self._bounds.cancel()
+
     def open(self, setting: Setting) -> int:
         has_company = self._learner.assignment.has_company(self._learner.rank)
         self._learner.gradients.add_up_in_segment()
@@ -125,6 +130,7 @@ class Streamed:
             group.takes_over()
 
     def begin(self) -> bool:
+        self._bounds.close()
         self._started(self._sharding.unwritten())
         self._take_writes()
         is_written, self._has_taken_writes, weights = self._has_taken_writes, False, self._started()
@@ -132,7 +138,10 @@ class Streamed:
         self._frozen_digest = self._frozen.digest()
         if self._passes_write is not False and weights.are_the_models:
             self._unwritten = weights.committed.values.copy()
-        weights.use_own()
+        self._learner.updater.needs_one_model |= self._bounds.is_seen
+        # Until the pods unite, only the weights that the script was shown are within its bound.
+        if is_written or self._passes_write or not self._bounds.is_seen:
+            weights.use_own()
         self._signs = self._few.signs_of_writes()
         self._vote = self._learner.state.digest() if is_written else 0
         return is_written
@@ -158,13 +167,15 @@ class Streamed:
         if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
             learner.check_agreement(tally, offer, len(sending.ranks))
         self._passes_write = self._passes_write or self._signs != self._few.signs_of_writes()
+        self._take_writes()
+        self._started().use_own()
         if not self._passes_write:
             self._unwritten = None
         elif self._unwritten is None:
             self._unwritten = self._started().committed.values.copy()
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
-        (weights := self._started()).share(self._sharding.group)
+        (weights := self._started()).share(self._sharding.group, self._vote)
         assert not self._update, "an aborted step's update must first be taken back"
         update = yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
         if sending.is_pinned:  # It buys no bits, so its drift says nothing of what those would do.
@@ -217,7 +228,6 @@ class Streamed:
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
-            weights.stop_sharing()  # So may the frozen parameters, which the hash covers.
         else:
             learner.check_agreement(tally, offer, len(learner.assignment.participants))
         if self._were_latest_judged(heard):
@@ -236,13 +246,16 @@ class Streamed:
         result, signals = learner.conclude(result, tally, offer)
         self._last_readings, self._readings = self._readings, Readings()
         self._counters.shares = dict(arrivals.shares)
-        self._digest = learner.state.digest(weights.spread)
+        # Frozen parameters may differ until pods unite too, and then no worker hashes for another.
+        self._digest = learner.state.digest(cores.each if needs_one_model else weights.spread)
         learner.optimizer_part.commit_update()
         self._forget_update()
         self._has_dropped = False
         self._report_drops()
         # Pods that wait to unite settle at each step, and must do so before the script writes.
         self.owes_settling = learner.has_ended or (was_to_unite and needs_one_model)
+        if not learner.state.progress.finished:
+            self._bounds.open()
         return result, self._applied(signals)
 
     def _take_back(self, skipped: StepResult, ends: bool = False) -> tuple[StepResult, Applied]:
@@ -311,6 +324,8 @@ class Streamed:
         ]
         is_written = self._take_writes()  # What the script wrote is newer than the pieces.
         weights = self._started()
+        weights.share_all_or_none(self._sharding.group)
+        self._keep_judged()
         if bounded and not is_written:
             weights.stop_sharing()
             take_uncoded(bounded, weights.agreed.values)
@@ -325,7 +340,19 @@ class Streamed:
         self._adopt_agreed()
         weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
+        self._average.follow(self._digest)
         return self._compared_digest(self._will_unite or self._is_written)
+
+    def _keep_judged(self) -> None:
+        """Before a settling. Some rank may have met the target with the weights that it moves."""
+        learner, weights, average = self._learner, self._started(), self._average
+        average.notice_writes()
+        if learner.has_ended and not learner.reached_target and weights.is_average_new:
+            weights.average(1, {})  # It lacks the last step, of which little has landed.
+        is_shown = not (self.owes_settling or learner.has_ended or weights.averages)
+        if is_shown and average.is_judged and not average.kept("average"):
+            parameters = learner.gradients.parameters
+            average.keep(dict(zip(parameters, weights.set_aside(), strict=True)))
 
     def _land_rests(self, due: list[Piece], shares: Mapping[int, float]) -> None:
         starts, shards = self._sharding.mapped.packing.starts, self._stream.shards
@@ -339,6 +366,7 @@ class Streamed:
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
         self._sharding.end()
+        self._bounds.close()
         if self._weights:
             self._stream.recall()
             if self._weights.holds_own:
@@ -486,18 +514,18 @@ class Streamed:
         return dict(zip(parameters, self._weights.agreed.shaped, strict=True))
 
     def _were_latest_judged(self, heard: Heard) -> bool:
-        """They met the target in the place of an average, or before one had begun."""
+        """They met the target in the place of an average, or with none."""
         if self._average.kept("average"):
             return bool(heard.tally.reached_by_latest)
         has_average = self._started().averages or self._average.kept("latest")
-        is_due = not (has_average or heard.needs_latest or self._will_unite)
-        return bool(heard.tally.reached) and is_due
+        return bool(heard.tally.reached) and not has_average
 
     def _move_average(self, heard: Heard, offer: Offer) -> None:
         average, weights = self._average, self._started()
         saved = average.kept("average")
         if heard.tally.reached and (weights.averages or saved):
             weights.average(0, saved)  # The job ends with the very model that its script judged.
+            self._learner.buffers.undo()
             offer.buffers = {}
         elif self._will_unite or heard.needs_latest:
             weights.average(1, {})

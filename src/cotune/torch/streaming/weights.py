@@ -83,7 +83,7 @@ class PodWeights:
 
     def start_over(self, latest: Mapping[Tensor, Tensor] = {}) -> None:
         """From what the model holds, which is the average of any `latest` weights."""
-        self.stop_sharing()
+        self._make_private()
         self._read(self._shown)
         self._read(self.own)
         self.holds_own = self._may_be_written = self.is_updated = False
@@ -91,8 +91,9 @@ class PodWeights:
         if latest:
             self._fill(self._latest, latest)
 
-    def share(self, group: MachineGroup | None) -> None:
-        """All of the machine's workers must hold the same weights."""
+    def share(self, group: MachineGroup | None, written: int) -> None:
+        """All of the machine's workers must hold the same weights, unless their scripts have just
+        `written` to those, and left this hash."""
         if group and group is self._group:
             return
         self._check_model()
@@ -101,7 +102,7 @@ class PodWeights:
         for target, source in zip(new, self._copies, strict=False):
             if group and source in in_use:
                 group.copy_shard(target, source)
-        if group and new and group.gather("share weights"):
+        if group and new and group.gather(f"share weights {written}"):
             self._group, self._held, self._shards, self._windows = group, None, {}, []
             self._copies = new
         else:
@@ -113,11 +114,20 @@ class PodWeights:
         if group.takes_over(self._group.ranks if self._group else (), place):
             self._group = group
 
+    def share_all_or_none(self, group: MachineGroup | None) -> None:
+        """Before phases that no `share` precedes, as only some workers may have started over."""
+        if group and not group.agree("shared", group is self._group):
+            self._make_private()
+
     def stop_sharing(self) -> None:
-        while self._windows:
-            self._windows.pop().keep()
+        """Each of the machine's workers then holds an optimizer and a gradient of its own too."""
         if self._group:
             self._group.leave()
+        self._make_private()
+
+    def _make_private(self) -> None:
+        while self._windows:
+            self._windows.pop().keep()
         for copy in self._copies:
             if self._group and copy.source:
                 copy.source[0].make_private()
@@ -305,13 +315,24 @@ class PodWeights:
         if gain == 1 and self.averages:
             self._shown = self._derive(self._shown, self._latest, self._latest, 0)
         elif gain < 1 and not self.averages:
+            old = Copy(self._packing)
+            if saved:  # First, as it may be what was `set_aside`.
+                self._fill(old, saved)
             self._latest = self._derive(self._latest, self._shown, self._shown, 0)
             if saved:
-                self._fill(old := Copy(self._packing), saved)
                 self._shown = self._derive(self._shown, old, self._latest, gain)
         elif 0 < gain < 1:
             self._shown = self._derive(self._shown, self._shown, self._latest, gain)
         self.averages = gain < 1
+
+    @property
+    def is_average_new(self) -> bool:
+        return self.averages and np.array_equal(self._shown.values, self._latest.values)
+
+    def set_aside(self) -> list[Tensor]:
+        """While there is no average: a copy of the agreed weights, which lasts until one begins."""
+        self._latest = self._derive(self._latest, self._shown, self._shown, 0)
+        return self._latest.shaped
 
     def begin_average(self) -> None:
         """After a landing, makes the average equal to the agreed weights, to the bit."""

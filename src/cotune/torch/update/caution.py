@@ -19,6 +19,9 @@ _SAMPLED_VALUES = 256
 _EDITED_SHARE = 0.05
 # Or if tensors' multiples differ by this factor. A coder follows only the whole norm's swings.
 _UNEVEN_SCALING = 1.5
+# A streaming pod would magnify a smaller term too. Any counts that leaves this share, or more than
+# so many roundings would.
+_ADDED_SHARE, _ROUNDINGS = 1e-8, 2
 # A script's factor, or the norm that it leaves, is steady if this near to one of so many last.
 _ALIKE, _SCALINGS = 0.005, 4
 # Over about so many steps, it may be neither in this share.
@@ -82,7 +85,7 @@ class GradientEdits:
     """Sees a script do more to the gradient than mask it, or scale it as a whole."""
 
     def __init__(self) -> None:
-        self.has_turned = self._is_uneven = False
+        self.has_turned = self.has_added = self._is_uneven = False
         # Of the weights that no optimizer has yet been given a gradient for.
         self._unstepped: dict[Tensor, Tensor] = {}
         self._given: dict[Tensor, Tensor] = {}
@@ -150,8 +153,11 @@ class GradientEdits:
             self._mask_has_moved |= bool(now[zeroed].any())
         if (energy := float(given @ given)) < (1 - _EDITED_SHARE) * float(whole @ whole):
             self._zeroed[weight] = given != whole
+        multiple = float(given @ now) / energy if energy else 0.0
+        rest, rounding = now - multiple * given, torch.finfo(weight.dtype)
+        least = max(_ADDED_SHARE, (_ROUNDINGS * rounding.eps) ** 2) * float(now @ now)
+        self.has_added |= float(rest @ rest) > least + len(now) * rounding.tiny**2
         if energy:
-            multiple = float(given @ now) / energy
             self.has_turned |= multiple**2 * energy < (1 - _EDITED_SHARE) * float(now @ now)
             self._multiples.append(abs(multiple))
 

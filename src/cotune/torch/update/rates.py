@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from itertools import zip_longest
-from operator import lt
 from typing import Any, Literal, TypeAlias, get_args
 
 from torch.optim import SGD, Optimizer
@@ -64,8 +63,8 @@ class Rates:
             scaling = "gain" if all(isinstance(it, SGD) for it in members(optimizer)) else "sqrt"
         self.optimizer, self.scaling = optimizer, scaling
         self.own_batch, self.batch_is_in_samples = own_batch, batch_is_in_samples
-        # In the last update some rate was lower than before; and its step itself changed one.
-        self.has_fallen = self.was_written_in_step = False
+        # The last update's step itself changed a rate.
+        self.was_written_in_step = False
         # The script has asked how many of its own batches have passed.
         self.is_followed = self.count_was_read = False
         # A scheduler's, for the last update.
@@ -178,8 +177,7 @@ class Rates:
         self.set_rates(samples_seen)
         groups = self._groups
         bases = [group["lr"] for group in groups]
-        before, self._used = self._used, (*instead, *map(float, bases[len(instead) :]))
-        self.has_fallen = any(map(lt, self._used, before))
+        self._used = *instead, *map(float, bases[len(instead) :])
         self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
         for group, rate in zip(groups, instead, strict=False):
             group["lr"] = group["lr"] * 0 + rate

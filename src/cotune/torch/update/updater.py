@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from functools import partial
+from operator import lt
 from typing import Literal, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
@@ -168,6 +169,8 @@ class Updater:
         self.premises.note(Doubt.EDITS, self.edits.has_turned)
         is_odd = self.edits.clips_otherwise(grad_norm * self.clipping.factor_for(grad_norm))
         self.premises.note(Doubt.OTHER_CLIP, is_odd and bool(pod))
+        has_added = self.edits.has_added and not self.edits.has_turned
+        self.premises.note(Doubt.ADDED_TERM, has_added and bool(pod))
         return replace(
             skipped,
             outcome="applied",
@@ -254,7 +257,8 @@ class Updater:
         seen = progress.samples_seen - progress.extra_seen
         with schedule.applied(seen, factor * longer, match, again) as lr:
             yield lr, factor
-        progress.rate_has_fallen |= schedule.has_fallen
+        progress.rate_has_fallen |= any(map(lt, schedule.used, progress.last_rates))
+        progress.last_rates = schedule.used
         self.premises.note(Doubt.FALLING_RATE, progress.rate_has_fallen)
         progress.writes_own_rate |= schedule.was_written_in_step
 
