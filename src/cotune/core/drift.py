@@ -30,6 +30,8 @@ _DEVIATIONS = 3.0
 # A loss's *fall* is from a slow mean, which has this gain over the step. Lost pace costs a steep
 # loss more, so the budget shrinks once its fall is over the second share of itself.
 _PAST_GAIN, _STEEP = 3.0, 1 / 3
+# While it is over that share of the loss without its constant, both budgets are so much smaller.
+_STEEP_BUDGET = 1 / 4
 
 
 class Reading(NamedTuple):
@@ -56,11 +58,16 @@ class Drift(Struct):
     fall: float = 0.0
 
     @property
-    def scale(self) -> float:
-        """What the rise is a share of. An entropy widens the deviation as noise does, so that
+    def level(self) -> float:
+        """The loss without its constant. An entropy widens the deviation as noise does, so that
         counts for little unless it explains most of the loss."""
         explained = min(_DEVIATIONS * self.deviation / (self.loss or math.inf), 1.0)
-        level = min(self.loss * explained**3 + max(self.fall, 0.0), self.loss)
+        return min(self.loss * explained**3 + max(self.fall, 0.0), self.loss)
+
+    @property
+    def scale(self) -> float:
+        """What the rise is a share of."""
+        level = self.level
         return level * min(_STEEP * self.loss / self.fall, 1.0) if self.fall > 0 else level
 
     @property
@@ -96,6 +103,7 @@ class Drift(Struct):
         self.loss += gain * (abs(loss) - self.loss)
         self.fall += gain * (self.past_loss - loss - self.fall)
         self.deviation += gain * (deviation - self.deviation)
+        allowance *= _STEEP_BUDGET if self.fall > _STEEP * self.level else 1
         self.load = min(max(self.reading / _BUDGET, spread / _SPREAD) / allowance, 2.0)
         self.bits = min(max(self.bits * (1 + _PACE * (self.load - 1)), _LEAST_BITS), _MOST_BITS)
         self.strained_steps = max(self.strained_steps + (1 if self.bits == _MOST_BITS else -1), 0)
