@@ -79,6 +79,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None
     gradient_bytes: int
+    # What a save holds besides the trained weights and their moments: frozen ones, and buffers.
+    untrained_bytes: int = 0
     # Only of a replayed job: that size before any `--scale`, which its pauses go by.
     unscaled_bytes: int = 0
     # Workers in each pod. The lead fills this in once it has gathered every rank.

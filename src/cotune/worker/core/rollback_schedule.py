@@ -32,7 +32,7 @@ class RollbackSchedule:
         if before.risky or after.risky:
             return after.risky and (self._is_lacking or not before.risky)
         size = self._spec.unscaled_bytes or self._spec.gradient_bytes
-        copying_s = _STATE_PER_GRADIENT * size / PACKING_SPEED
+        copying_s = (_STATE_PER_GRADIENT * size + self._spec.untrained_bytes) / PACKING_SPEED
         every = _TRAINING_PER_COPYING * copying_s / min(self._spec.pod_sizes.values(), default=1)
         is_due = now - self._copied_at >= max(COPY_EVERY_S, every)
         return after.setting != self._spec.default and is_due

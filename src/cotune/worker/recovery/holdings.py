@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from io import BytesIO
 from math import inf
 from tempfile import TemporaryFile
@@ -18,7 +18,7 @@ from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.round_messages import Beginning, Digests, Held, OwnPart
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
-from cotune.worker.trainer import Applied, Arrivals, Assignment
+from cotune.worker.trainer import Applied, Arrivals, Assignment, Blob
 
 # A larger shard of a copy is left to the kernel's file cache.
 _COPY_IN_MEMORY_BYTES = 32 << 20
@@ -106,11 +106,14 @@ class Holdings:
         """Those of earlier generations are no longer being kept up to date here."""
         self.backups = {r: part for r, part in self.backups.items() if part.generation >= before}
 
-    async def add_to_copy(self, of: Held, index: int, shard: bytes) -> None:
-        is_large = len(shard) > _COPY_IN_MEMORY_BYTES
+    async def add_to_copy(self, of: Held, index: int, *parts: Blob) -> None:
+        """A large shard's parts are not joined, which would take memory and hold up the loop."""
+        is_large = sum(map(len, parts)) > _COPY_IN_MEMORY_BYTES
         try:
             # Writing may take seconds, in which the sockets must still be served.
-            file = await asyncio.to_thread(_on_disk, shard) if is_large else BytesIO(shard)
+            file = (
+                await asyncio.to_thread(_on_disk, parts) if is_large else BytesIO(b"".join(parts))
+            )
         except OSError as error:
             _log.warning("going back will need a checkpoint, as a copy does not fit: %s", error)
             return self.drop_copy()
@@ -129,10 +132,10 @@ class Holdings:
                 file.close()
 
 
-def _on_disk(shard: bytes) -> IO[bytes]:
+def _on_disk(parts: Iterable[Blob]) -> IO[bytes]:
     with contextlib.ExitStack() as stack:
         file = stack.enter_context(TemporaryFile())
-        file.write(shard)
+        file.writelines(parts)
         file.flush()
         stack.pop_all()
     return file

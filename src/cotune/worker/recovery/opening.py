@@ -228,8 +228,8 @@ class Opening:
             *copied_shards(plan, self._placement.rank, shared, self._slices),
             *range(shared, count),
         ):
-            shard = b"".join(await self._lend(index, live.position, live.apart))
-            await holdings.add_to_copy(live, index, shard)
+            parts = await self._lend(index, live.position, live.apart)
+            await holdings.add_to_copy(live, index, *parts)
 
     async def stash(self, steady: Callable[[], Held | None]) -> Held | None:
         """Returns what it has kept; nothing if the trainer's state is not `steady`.
