@@ -7,6 +7,7 @@ import torch
 from torch import nn, optim
 from torch.nn.utils import prune
 
+from cotune.core.errors import InputError
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart
 
@@ -96,3 +97,31 @@ def test_a_model_takes_up_the_pruning_of_the_state_that_it_loads():
         ModelPart(loaded).load_state_dict(source.state_dict())
         assert loaded(torch.ones(3)).equal(source(torch.ones(3)))
         assert set(loaded.parameters()) == parameters
+
+
+def heads(names, trained="abc"):
+    model = nn.ModuleDict([(name, nn.Linear(2, 2)) for name in names])
+    optimizer = optim.Adam(
+        it for name in names if name in trained for it in model[name].parameters()
+    )
+    named = dict(model.named_parameters())
+    return model, optimizer, OptimizerPart(optimizer, named.values(), named)
+
+
+def saved_heads(*given):
+    model, optimizer, part = heads(*given)
+    sum(ord(name) * it(torch.ones(2)).sum() ** 2 for name, it in model.items()).backward()
+    optimizer.step()
+    return model, optimizer, deepcopy(part.state_dict())
+
+
+def test_moments_go_by_their_parameters_names():
+    (first, saved, state), (second, loaded, part) = saved_heads("abc"), heads("cab")
+    part.load_state_dict(state)
+    for name, parameter in first.named_parameters():
+        torch.testing.assert_close(loaded.state[second.get_parameter(name)], saved.state[parameter])
+
+
+def test_moments_of_parameters_that_are_trained_no_more_are_refused():
+    with pytest.raises(InputError, match=r"trained b\.bias"):
+        heads("abc", "ac")[2].load_state_dict(saved_heads("abc", "ab")[2])

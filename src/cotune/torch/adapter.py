@@ -30,6 +30,7 @@ from cotune.torch.peers import interruptible_collectives
 from cotune.torch.step import StepResult
 from cotune.torch.tools import swapped
 from cotune.torch.update.rates import Rates
+from cotune.torch.zero_grad import BETWEEN_PASSES, noticing_zero_grad
 
 T = TypeVar("T")
 
@@ -64,11 +65,24 @@ class TrainerAdapter(Job[Any]):
         self._is_in_hooks = False
         # The option by which the script has asked that each worker keep its own buffers.
         self.own_buffers_by = ""
+        # The last step in which it has made a backward pass.
+        self._passed_in: Step[Any] | None = None
         super().__init__(*parts, **options)
         unshared = self.workers > 1 and getattr(self.model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
         self.data.compares_streams, self.reader = True, self.data.reader
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
+
+    def while_running(self) -> AbstractContextManager[None]:
+        return noticing_zero_grad(self._on_zero_grad)
+
+    def _on_zero_grad(self, parameters: Iterable[Tensor]) -> None:
+        """Between two of the script's own batches it only tidies up, though the job joins them."""
+        if not (step := self._passed_in) or step.committed or step.mirror.is_on:
+            return
+        ends_batch = not (step.is_own or step.given % self._learner.updater.own_accumulation)
+        if not (ends_batch or set(self.gradients.parameters).isdisjoint(parameters)):
+            self.gradients.objection = BETWEEN_PASSES
 
     def make_rates(self, *parts: Any) -> Rates:
         rates = super().make_rates(*parts)
@@ -159,6 +173,7 @@ class TrainerAdapter(Job[Any]):
             booked = self.progress.loss_sum / (self.progress.loss_weight or 1) * count
         if self.step.trial or self.is_sharded:  # The job does not see this pass's own gradient.
             loss, weight = loss * weight, 1
+        self._passed_in = self.step
         with self.gradients.weighing(weight):
             self.step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
 

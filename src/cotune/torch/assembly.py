@@ -29,7 +29,7 @@ from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, W
 from cotune.torch.streaming.weights import have_extremes
 from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
-from cotune.torch.tensors.memory import share_memory
+from cotune.torch.tensors.memory import dense_bytes, share_memory
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import (
     forgets_fast,
@@ -89,7 +89,9 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         refuse_sharded_state((name, part.state_dict()) for name, part in script.objects.items())
     else:
         gradients = Gradients(model, optimizer)
-    optimizer_part = OptimizerPart(own := own_part_of(optimizer), model.parameters())
+    named, own = dict(model.named_parameters()), own_part_of(optimizer)
+    # ZeRO's parts have other parameters on each rank.
+    optimizer_part = OptimizerPart(own, named.values(), named if own is optimizer else ())
     saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": rates.scheduler}
     saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
     saved["optimizer options"] = None if own is optimizer else GroupOptions(optimizer)
@@ -155,6 +157,7 @@ def make_spec(
         default=own,
         length=options.length(own.accumulation, global_micro_batch, learner.batches.per_epoch),
         gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
+        untrained_bytes=dense_bytes([*gradients.frozen, *model.buffers()]),
         even_shares=bool(pod),
         costs=rung_costs(gradients.shapes, rungs) if codes else (),
         cores=torch.get_num_threads(),

@@ -458,8 +458,13 @@ class Session(Generic[Batch]):
         with present, self.holding.earlier_weights():
             self._learner.state.export(Path(folder))
 
+    def while_running(self) -> AbstractContextManager[None]:
+        """For a subclass: it is entered for as long as the job runs."""
+        return nullcontext()
+
     def _engine(self, stack: ExitStack) -> Engine:
         learner = self._learner
+        stack.enter_context(self.while_running())
         default = Setting(FULL_BITS, self._spec.default.accumulation)
         if self._placement is None and self.workers > 1:
             if not self.launch.disabled and self.rank == 0:

@@ -12,6 +12,7 @@ import errno
 import mmap
 import os
 import secrets
+import threading
 import weakref
 from functools import cache
 from typing import Any, NamedTuple, Self
@@ -58,6 +59,8 @@ _mappings: dict[int, _Mapping] = {}
 _shown: dict[int, int] = {}
 # Of those, the ones that write to it too, with the array that each stands for.
 _aliases: dict[int, NDArray[Any]] = {}
+# Any thread may fork, and so change the windows.
+_changing = threading.RLock()
 
 
 class Segment:
@@ -130,9 +133,10 @@ class Window:
 
     def alias(self, array: NDArray[Any]) -> None:
         """Until `keep` or a fork, it is another address for that array, which begins a segment."""
-        if self._address not in _aliases:
-            _map_again(array, self._address, self._size, mmap.MAP_SHARED)
-            _shown[self._address], _aliases[self._address] = self._size, array
+        with _changing:
+            if self._address not in _aliases:
+                _map_again(array, self._address, self._size, mmap.MAP_SHARED)
+                _shown[self._address], _aliases[self._address] = self._size, array
 
     def prefault(self) -> None:
         """For one that is about to be read whole."""
@@ -251,18 +255,20 @@ def _viewed(address: int, size: int) -> memoryview:
 def _unmap(address: int, size: int) -> None:
     if mapping := _mappings.pop(address, None):
         os.close(mapping.handle.descriptor)
-    _shown.pop(address, None)
-    _aliases.pop(address, None)
-    _libc.munmap(address, size)
+    with _changing:
+        _shown.pop(address, None)
+        _aliases.pop(address, None)
+        _libc.munmap(address, size)
 
 
 def _keep(address: int) -> None:
-    size = _shown.pop(address, 0)
-    if (array := _aliases.pop(address, None)) is not None:
-        _map_again(array, address, size, _PRIVATE)
-    if size and _libc.madvise(address, size, _MADV_POPULATE_WRITE):  # Before Linux 5.14.
-        pages = np.ctypeslib.as_array((ctypes.c_ubyte * size).from_address(address))
-        pages[:: mmap.PAGESIZE] |= 0
+    with _changing:
+        size = _shown.pop(address, 0)
+        if (array := _aliases.pop(address, None)) is not None:
+            _map_again(array, address, size, _PRIVATE)
+        if size and _libc.madvise(address, size, _MADV_POPULATE_WRITE):  # Before Linux 5.14.
+            pages = np.ctypeslib.as_array((ctypes.c_ubyte * size).from_address(address))
+            pages[:: mmap.PAGESIZE] |= 0
 
 
 def _keep_all() -> None:
@@ -281,6 +287,8 @@ def _make_private(address: int) -> None:
 
 
 def _detach() -> None:
+    global _changing
+    _changing = threading.RLock()  # A thread that this process lacks may have held it.
     for address in list(_mappings):
         with contextlib.suppress(KeyError, OSError):
             _make_private(address)

@@ -9,6 +9,8 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from cotune.core.errors import InputError
+from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.optimizer_undo import Earlier, Undo, is_simple
 from cotune.torch.generators import parts_of
 from cotune.torch.tensors.flat import Backup
@@ -17,15 +19,23 @@ from cotune.torch.update.several import BY_PLACE, Optimizers, members
 
 # A checkpoint of 0.3.0 or before has neither.
 _IN_MODELS_ORDER, _INNER = "in the model's order", "inner optimizers"
+# A line for each of its parameters, in that order. One of 0.6.0 or before lacks it.
+_NAMES = "parameters' names"
 
 
 class OptimizerPart:
     """PyTorch knows a parameter by its place in its group, which a set leaves to chance. Here each
-    group is in the order of `parameters`."""
+    group is in the order of `parameters`, and as that may be left to chance too, a load goes by
+    their `names`."""
 
-    def __init__(self, optimizer: Optimizer, parameters: Iterable[Tensor]) -> None:
+    def __init__(
+        self, optimizer: Optimizer, parameters: Iterable[Tensor], names: Iterable[str] = ()
+    ) -> None:
         self._optimizer = optimizer
         self._places = {parameter: place for place, parameter in enumerate(parameters)}
+        self._named = dict(zip(map(uncompiled_name, names), self._places, strict=False))
+        stepped = {it for group in optimizer.param_groups for it in group["params"]}
+        self._names = [name for name, parameter in self._named.items() if parameter in stepped]
         held = parts_of(optimizer, "", depth=3, without=(Tensor, torch.nn.Module)).values()
         self._all = [each for each in held if isinstance(each, Optimizer)]
         # The state before an update that is not committed yet, and the memory for its tensors.
@@ -38,6 +48,12 @@ class OptimizerPart:
             with self._before.shown():
                 return self._present()
         return self._before or self._present()
+
+    @property
+    def order(self) -> list[int]:
+        """Of the model's parameters, whatever a wrapper puts before their names."""
+        names = [*self._named]
+        return sorted(range(len(names)), key=names.__getitem__)
 
     def numbered(self) -> dict[int, Tensor]:
         """The parameters, by the keys of their state in a `state_dict` of PyTorch's own."""
@@ -97,16 +113,28 @@ class OptimizerPart:
     def _present(self) -> Mapping[str, Any]:
         with self._in_order():
             saved = {**self._optimizer.state_dict(), _IN_MODELS_ORDER: True}
+            saved[_NAMES] = "\n".join(self._names)
             inner = [each.state_dict() for each in self._unsaved()]
         return saved | {_INNER: inner} if inner else saved
 
     def _load(self, saved: Any) -> None:
         saved = dict(saved)
         is_sorted, inner = saved.pop(_IN_MODELS_ORDER, False), saved.pop(_INNER, ())
-        unsaved = self._unsaved()
-        with self._in_order(is_sorted), _same_objects(self._all):
+        unsaved, places = self._unsaved(), self._places_by(saved.pop(_NAMES, "").splitlines())
+        with self._in_order(is_sorted, places), _same_objects(self._all):
             for optimizer, state in (self._optimizer, saved), *zip(unsaved, inner, strict=False):
                 _load(optimizer, state)
+
+    def _places_by(self, saved: list[str]) -> dict[Tensor, int] | None:
+        """None if the names tell nothing, as a wrapper has changed them."""
+        if dropped := self._named.keys() & {*saved} - {*self._names}:
+            raise InputError(
+                f"the checkpoint's optimizer trained {min(dropped)}, and this one does not. Undo "
+                'that, or go on from its weights with stage="NAME"'
+            )
+        if {*saved} != {*self._names}:
+            return None
+        return {self._named[name]: place for place, name in enumerate(saved)}
 
     def _unsaved(self) -> list[Optimizer]:
         """Those inside a wrapper that has no `state_dict` of its own to save them."""
@@ -114,12 +142,14 @@ class OptimizerPart:
         return [each for each in inner if _is_stock(outer) and each.state is not outer.state]
 
     @contextmanager
-    def _in_order(self, is_wanted: bool = True) -> Iterator[None]:
+    def _in_order(
+        self, is_wanted: bool = True, saved: Mapping[Tensor, int] | None = None
+    ) -> Iterator[None]:
         stock = (each for each in self._all if is_wanted and _is_stock(each))
         groups = {id(group): group for each in stock for group in each.param_groups}.values()
         before = [{key: it[key] for key in BY_PLACE if key in it} for it in groups]
         for group, lists in zip(groups, before, strict=True):
-            places = [self._places.get(parameter, -1) for parameter in group["params"]]
+            places = [(saved or self._places).get(parameter, -1) for parameter in group["params"]]
             order = sorted(range(len(places)), key=places.__getitem__)
             group.update({key: [items[at] for at in order] for key, items in lists.items()})
         try:

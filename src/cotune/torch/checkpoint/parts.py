@@ -8,6 +8,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn.utils import prune
 
+from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.built_buffers import BuiltBuffers
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
@@ -121,6 +122,16 @@ class PassingBuffers:
                 buffer.detach().copy_(saved[name])
             unloaded -= {name} if fits else set()
         return unloaded
+
+
+def require_same_order(saved: Mapping[str, Any], present: Mapping[str, Any]) -> None:
+    """Of two states of a model. What streaming pods hold of a weight goes by its place."""
+    was, now = ([it for it in one if it in saved and it in present] for one in (saved, present))
+    if moved := [pair for pair in zip(was, now, strict=True) if pair[0] != pair[1]]:
+        raise InputError(
+            "the checkpoint is of a job that streamed, and its model had {} where this one has "
+            "{}: register the layers in that order".format(*moved[0])
+        )
 
 
 def by_path(named: Mapping[str, Tensor]) -> dict[str, Tensor]:

@@ -30,7 +30,7 @@ from cotune.torch.checkpoint.own_state import (
 )
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
-from cotune.torch.checkpoint.parts import PassingBuffers
+from cotune.torch.checkpoint.parts import PassingBuffers, require_same_order
 from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.replicas import OWN_NAME
@@ -418,6 +418,8 @@ class TrainingState:
         if moment and (mine := (tree["progress"]["step"], self._rank)) in own_parts:
             own_parts[mine], earlier = before_hook(own_parts[mine], moment)
             tree["parts"] |= earlier
+        if tree.keys() & {"pods", "latest", "average"}:
+            require_same_order(tree["parts"]["model"], self._parts["model"].state_dict())
         unlanded = self.pod_shards.take(tree)
         progress = msgspec.convert(tree["progress"], Progress)
         # The remedy for large `state` that differs by rank is to pass it in `shared`.

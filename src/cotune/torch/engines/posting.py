@@ -441,7 +441,8 @@ class PostingTrainer(Hooks):
         # A script that splits its data itself may give its ranks unequal batches.
         batch = updater.own_accumulation, self.elastic and updater.schedule.own_batch
         numbers = [float(it or 0) for it in (*ends, *batch, updater.max_grad_norm)]
-        return str((numbers, self._learner.state.stage))
+        # Gradients are summed by their places.
+        return str((numbers, self._learner.state.stage, self._learner.optimizer_part.order))
 
     def recipe(self) -> bytes:
         return self._learner.state.recipe()

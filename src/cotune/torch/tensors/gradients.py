@@ -13,6 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from cotune.codecs.chunks import MOST_FLOATS, split_evenly
 from cotune.collective import cores
@@ -116,6 +117,10 @@ class Gradients:
         self.is_padding = False
         # Re-entrant checkpointing can deliver one parameter's gradient in several parts.
         self._arrives_whole: bool | None = None
+        # By index, the hooks that take gradients away, and so must run after the script's.
+        self._takers: dict[int, tuple[Callable[[Tensor], None], RemovableHandle]] = {}
+        # Why this step's sum is not what the script means it to be.
+        self.objection = ""
 
     @contextmanager
     def collected_during_backward(self) -> Iterator[None]:
@@ -128,12 +133,29 @@ class Gradients:
         note = partial(list.append, self._waiting)
         with ExitStack() as hooks:
             hooks.callback(self._not_yet.clear)
+            hooks.callback(self._remove_takers)
             for index, parameter in enumerate(self.parameters):
                 hook = hook_at.get(index, note)
                 hook = partial(self._in_scripts_pass, hook) if self.is_scripts else hook
-                hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
+                handle = parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+                if index in hook_at:
+                    self._takers[index] = hook, handle
+                else:
+                    hooks.enter_context(handle)
             self._is_collected = True
             yield
+
+    def _put_takers_last(self) -> None:
+        """Hooks run in the order in which they were registered, and the script may add some."""
+        for index, (hook, handle) in self._takers.items():
+            if len(handle.hooks_dict_ref() or ()) > 1:
+                handle.remove()
+                register = self.parameters[index].register_post_accumulate_grad_hook
+                self._takers[index] = hook, register(hook)  # type: ignore[no-untyped-call]
+
+    def _remove_takers(self) -> None:
+        while self._takers:
+            self._takers.popitem()[1][1].remove()
 
     @contextmanager
     def weighing(self, weight: float) -> Iterator[None]:
@@ -150,7 +172,7 @@ class Gradients:
 
     def begin(self, halved: bool = False, by_tiles: bool = True) -> None:
         """Unless the exchange goes `by_tiles`, gradients are taken in fewer and longer runs."""
-        self._by_tiles = by_tiles
+        self._by_tiles, self.objection = by_tiles, ""
         if self._trained_now() != self._trained:
             raise CotuneError(_OTHER_PARAMETERS)
         self._not_yet.clear()
@@ -179,6 +201,7 @@ class Gradients:
     ) -> Iterator[None]:
         """`ready` may be given for a step's `last` pass. It hears of each tensor that is final."""
         self._refuse_strays()
+        self._put_takers_last()
         comes_in_parts = not last or self._arrives_whole is False
         if self.is_halved and comes_in_parts:  # So that it is rounded only once.
             self._own_views = self._local_views if self.shared else self._summed_views
@@ -223,6 +246,8 @@ class Gradients:
         """Complete this worker's sum, from whatever no hook has taken."""
         if self._in_backward:
             raise CotuneError("end the step after the loop over its micro-batches, not inside")
+        if self.objection:
+            raise InputError(self.objection)
         self._refuse_strays()
         if self.is_scripts:
             self._end_micro_batch()
@@ -281,8 +306,8 @@ class Gradients:
     def scale_total(self, factor: float) -> None:
         if self.shared:
             self.total, self._lendable = self.shared.scale(factor, self.local)
-        else:
-            torch.from_numpy(self.total).mul_(factor)
+        else:  # Any thread's fork may have parted what was lent as `.grad` from `total`.
+            torch.from_numpy(self._lender.lent_for(self.total)).mul_(factor)
 
     def survey_total(self, setting: Setting, step: int) -> Survey:
         if self.shared:

@@ -19,6 +19,7 @@ class Lender:
         self._give_up = give_up
         self._window: Window | None = None
         self._loan: Callable[[], Floats | None] | None = None
+        self._lent: Callable[[], Floats | None] = lambda: None
 
     def lend(self, values: Floats) -> Tensor:
         """Others have mapped a segment, so that is lent at another address, which can leave it."""
@@ -29,7 +30,13 @@ class Lender:
             seen = self._window.bytes.view(np.float32)
         # Every tensor, array or storage over the loan keeps this very object alive.
         self._loan = weakref.ref(loan := seen[: len(values)])
+        self._lent = weakref.ref(values)
         return torch.from_numpy(loan)
+
+    def lent_for(self, values: Floats) -> Floats:
+        """The array through which the script sees these values, if it does; or else they."""
+        loan = self._loan() if self._loan and self._lent() is values else None
+        return values if loan is None else loan
 
     def recall(self) -> bool:
         """Before the memory is written again. True if some of it had to be left to its holder."""
