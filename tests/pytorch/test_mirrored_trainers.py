@@ -45,6 +45,7 @@ def hugging_face(has_own_backward, pin, folder):
                 loss = super().compute_loss(model, inputs, *others, **options)
                 if model.training:
                     self.rows += len(inputs["labels"])
+                    self.log({"rows": self.rows})
                     seen["trainer"] = self
                     seen["replicas"] += self.job.step.is_replica
                     loss = loss * (1 + self.accelerator.sync_gradients)

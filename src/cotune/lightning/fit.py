@@ -233,6 +233,7 @@ class FitLoop(_FitLoop):
             steps.finish_validation(job)
             self._space_validations(steps.interval_ratio(job))
             self._before_step(opens=not job.progress.step)
+            trainer_state.note_boundary()
             if trainer.received_sigterm:  # The job holds none back before its first step.
                 raise terminated(job)
             while step := job.next_step(ends=self._before_step):
@@ -241,7 +242,9 @@ class FitLoop(_FitLoop):
                 # Now, so that a checkpoint after this step holds it.
                 if result and (job.progress.epoch != result.epoch or job.progress.finished):
                     self._end_epoch()
+                    trainer_state.note_boundary()
                     trainer_state.freeze()
+                trainer_state.note_boundary()
                 trainer_state.outdate()
                 if trainer.received_sigterm:
                     raise terminated(job)
@@ -280,6 +283,9 @@ class FitLoop(_FitLoop):
                 opening = self.job.opening_epoch(is_held=self.trainer_state.is_frozen)
                 with opening:
                     self.on_advance_start()
+                is_heard = self.trainer_state.is_heard("on_train_epoch_start")
+                if is_heard or not self.trainer_state.is_frozen:
+                    self.trainer_state.drop_boundary()
                 self.tallies.outputs.watch()
                 self.job.reader.opened_by_trainer = progress.epoch
                 if not progress.position:
@@ -299,6 +305,7 @@ class FitLoop(_FitLoop):
         assert self.job
         if self.open_epoch is None:
             return
+        self.trainer_state.drop_boundary()
         self._count_epochs(self.open_epoch)
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()

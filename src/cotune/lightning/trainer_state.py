@@ -14,6 +14,7 @@ from lightning.pytorch.callbacks import EarlyStopping
 from lightning.pytorch.strategies import ModelParallelStrategy, Strategy
 from lightning.pytorch.trainer import call
 from torch import Tensor
+from torch.utils._pytree import tree_leaves
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.lightning.checkpoint_files import CheckpointFiles
@@ -27,6 +28,9 @@ from cotune.torch.tools import swapped
 FORMAT = 2
 # A tensor that the job saves anyway stands in the checkpoint as {_HELD: its name}.
 _HELD = "the job's tensor"
+_GIVEN = "hyper_parameters", "hparams_type"
+# These need no copy, or get theirs item by item.
+_PLAIN = {dict, OrderedDict, list, str, int, float, bool, type(None)}
 
 
 class SavedTrainerState:
@@ -44,6 +48,9 @@ class SavedTrainerState:
         self._is_checked = self.is_frozen = False
         # Objects with their states, from before a step that has yet to be committed.
         self._noted: list[tuple[Any, dict[str, Any]]] = []
+        # Lightning's checkpoint from before that step, if the script's hooks keep state in it.
+        self._boundary: dict[str, Any] | None = None
+        self._has_boundary = False
         self.asker = _Asker(self)
 
     def outdate(self) -> None:
@@ -58,16 +65,53 @@ class SavedTrainerState:
 
     def thaw(self) -> None:
         self.is_frozen, self._latest, self._noted = False, None, []
+        self.drop_boundary()
+
+    def drop_boundary(self) -> None:
+        self._boundary, self._has_boundary = None, False
+
+    def note_boundary(self) -> None:
+        """Between steps, on all ranks if it can be, as `on_save_checkpoint` may meet the others."""
+        if self._has_boundary:
+            return
+        self._has_boundary = True
+        if self._is_read and self.is_heard("on_save_checkpoint"):
+            with suppress(InputError):  # A save will say so, if the hook still fails by then.
+                checkpoint, is_whole = self._dump()
+                self._boundary = self._copy_of(checkpoint) if is_whole else None
+
+    def _copy_of(self, checkpoint: dict[str, Any]) -> dict[str, Any]:
+        """But for the tensors that the job takes back by itself, or that no pass changes."""
+        stock = (it for it in self._trainer.callbacks if not _has_own_state(it))
+        states = [checkpoint.get("callbacks", {}).get(it.state_key) for it in stock]
+        tensors = (it for it in tree_leaves(states) if isinstance(it, Tensor))
+        kept = {*map(_place, self._held().values()), *map(_place, tensors)}
+
+        def copy_leaf(value: Any) -> Any:
+            is_kept = type(value) in _PLAIN or (isinstance(value, Tensor) and _place(value) in kept)
+            return value if is_kept else copied(value)
+
+        given = {key: it for key, it in checkpoint.items() if key.endswith(_GIVEN)}
+        rest = {key: it for key, it in checkpoint.items() if key not in given}
+        return dict(_mapped(rest, copy_leaf)) | given
 
     def begin_step(self) -> None:
         """If the step is given up, its hooks are called again, maybe by the next launch."""
+        self.note_boundary()
         trainer = self._trainer
         owners = [it for it in (*trainer.callbacks, trainer.datamodule) if it is not None]
-        owners = [it for it in owners if has_own_hook([it], "state_dict", "lightning")]
+        # A validation may come between its micro-batches.
+        owners = [it for it in owners if _has_own_state(it) or isinstance(it, EarlyStopping)]
         self._noted = [(each, copied(each.state_dict())) for each in owners]
 
     def take_back_step(self) -> None:
         """The job keeps the batches that it has read, so the data module stays as it is."""
+        if before := self._boundary:
+            model = ModelPart(self._trainer.lightning_module)
+            weights, checkpoint = deepcopy(model.state_dict()), self._copy_of(before)
+            call._call_lightning_module_hook(self._trainer, "on_load_checkpoint", checkpoint)
+            call._call_callbacks_on_load_checkpoint(self._trainer, checkpoint)
+            model.load_state_dict(weights)
         for owner, state in self._noted:
             if owner is not self._trainer.datamodule:
                 with suppress(InputError):  # Only a pickle can hold it.
@@ -77,11 +121,8 @@ class SavedTrainerState:
 
     def callbacks_states(self) -> dict[str, object]:
         """Of the script's own. Lightning's averages overwrite their first copy of the weights."""
-        own = (
-            it for it in self._trainer.callbacks if has_own_hook([it], "state_dict", "lightning")
-        )
         states: dict[str, object] = {}
-        for callback in own:
+        for callback in filter(_has_own_state, self._trainer.callbacks):
             with suppress(Exception):  # It may need what `on_train_start` will give it.
                 states[f"callback {callback.state_key}"] = callback.state_dict()
         return states
@@ -154,6 +195,8 @@ class SavedTrainerState:
 
     def _dump(self) -> tuple[dict[str, Any], bool]:
         """And whether it has what `on_save_checkpoint` adds, which may need a later metric."""
+        if self._boundary:
+            return self._boundary, True
         trainer = self._trainer
         dump = trainer._checkpoint_connector.dump_checkpoint
         with ExitStack() as stack:
@@ -188,11 +231,14 @@ class SavedTrainerState:
         """The script has hooks for a checkpoint, which the stock trainer calls on all ranks."""
         owners = [it for it in (*self._trainer.callbacks, self._trainer.datamodule) if it]
         has_states = has_own_hook(owners, "state_dict", "lightning")
-        return has_states or has_own_hook(self._hearers, "on_save_checkpoint", "lightning")
+        return has_states or self.is_heard("on_save_checkpoint")
 
     @property
     def _is_read(self) -> bool:
-        return has_own_hook(self._hearers, "on_load_checkpoint", "lightning")
+        return self.is_heard("on_load_checkpoint")
+
+    def is_heard(self, hook: str) -> bool:
+        return has_own_hook(self._hearers, hook, "lightning")
 
     @contextmanager
     def _without(self, hook: str) -> Iterator[None]:
@@ -231,7 +277,7 @@ class SavedTrainerState:
         plain, pickled = {}, {}
         for key, value in _mapped(checkpoint, refer).items():
             is_storable = _is_storable(value)
-            if key.endswith(("hyper_parameters", "hparams_type")) and not is_storable:
+            if key.endswith(_GIVEN) and not is_storable:
                 continue  # The script gives them again.
             if is_storable and self._weights_only is not False:
                 plain[key] = value
@@ -293,6 +339,10 @@ class _Asker:
 
     def load_state_dict(self, saved: Any) -> None:
         """It holds nothing."""
+
+
+def _has_own_state(owner: object) -> bool:
+    return has_own_hook([owner], "state_dict", "lightning")
 
 
 def _is_sharded(optimizer: object) -> bool:

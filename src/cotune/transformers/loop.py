@@ -22,7 +22,7 @@ from cotune.torch.tools import swapped
 from cotune.transformers.best_checkpoint import BestCheckpoint
 from cotune.transformers.completions import Completions
 from cotune.transformers.passes import Passes
-from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState
+from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState, Tokens
 
 _OTHER_ORDER = (
     "the workers read the training data in different orders, though the trainer splits one order "
@@ -62,6 +62,8 @@ class Loop:
         if self._completions:
             shared[COMPLETIONS] = self._completions
         self._evaluations = Evaluations(args.process_index)
+        own: dict[str, Any] = {"flops": Flops(trainer, self._trainer_state)}
+        own["tokens"] = self._tokens = Tokens(trainer, self._trainer_state)
         loader, sharded = unprepare(prepared)
         if sharded:  # Or else the job deals from one order.
             share_generators(prepared)
@@ -78,7 +80,7 @@ class Loop:
             max_grad_norm=args.max_grad_norm if args.max_grad_norm > 0 else None,
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
-            own={"flops": Flops(trainer, self._trainer_state), "evaluations": self._evaluations},
+            own=own | {"evaluations": self._evaluations},
             **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
         self._trainer_state.job = self.job.ticket.job if self.job.ticket else ""
@@ -247,7 +249,7 @@ class Loop:
         """Returns the epoch's batches so far, or None if a callback has ended the training."""
         trainer, job, passes = self._trainer, self.job, self._passes
         trainer.state.global_step, done = job.global_step, job.batches_done
-        job.holding.begin_step(step.setting.kind.pods_differ)
+        self._begin_step(step)
         if self._completions:
             self._completions.hand_over()
         for number, has_batch in enumerate(passes.run(job, step)):
@@ -255,6 +257,7 @@ class Loop:
                 self._tell("on_substep_end")
                 if trainer.control.should_training_stop and step.is_own:
                     self._note_stop()
+                    self._trainer_state.end_step()
                     trainer.current_flos += passes.flops
                     job.end_now()
                     return None
@@ -264,11 +267,15 @@ class Loop:
             elif not self._trainer_state.step_is_open:
                 self._trainer_state.step_is_open = True
                 self._tell("on_step_begin")
-                # An abort does not repeat that hook.
-                job.holding.begin_step(step.setting.kind.pods_differ)
+                self._begin_step(step)  # An abort does not repeat that hook.
             done += has_batch
         self._trainer_state.step_is_open &= not step.is_twin
         return done
+
+    def _begin_step(self, step: Step[Any]) -> None:
+        self.job.holding.begin_step(step.setting.kind.pods_differ)
+        if not step.is_twin:
+            self._trainer_state.begin_step()
 
     def _train(self, step: Step[Any]) -> None:
         trainer, job, passes = self._trainer, self.job, self._passes
@@ -280,24 +287,28 @@ class Loop:
         )
         if self._completions and step.taken:
             self._completions.note()
+        if counts_tokens := trainer.args.include_num_input_tokens_seen != "no":
+            self._tokens.note(job, dict(passes.tokens))
         job.holding.note_writes()
         self._is_ending = True
         result = self._commit(step)
         if result.outcome == "aborted":
+            self._trainer_state.take_back_step()
             return job.holding.take_back_step()
         trainer.current_flos += passes.flops
-        if trainer.args.include_num_input_tokens_seen != "no":
-            everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
-            trainer.state.num_input_tokens_seen += int(everywhere.sum())
         done = job.batches_done or (self._epoch_batches if self._is_sized else done)
         trainer.state.epoch = result.epoch + done / self._epoch_batches
         if unended := job.global_step - trainer.state.global_step:
             self._trainer_state.unended, trainer.state.global_step = unended, job.global_step
+        self._trainer_state.owes_tokens = counts_tokens
+        self._is_ending = False  # A relaunch can do all the rest.
+        if counts_tokens:
+            self._tokens.add_up(passes.tokens[job.rank])
+        if unended:
             is_heard = self._is_heard("on_step_end")  # Or else a snapshot is not worth its time.
             with self._ending(), job.repeatable() if is_heard else nullcontext():
                 self._end_unended()
             self._log_evaluate_save()
-        self._is_ending = False
         self._note_stop()
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
             job.end_epoch()
@@ -315,6 +326,8 @@ class Loop:
         except InputError as error:
             raise InputError(_OTHER_ORDER) if str(error) == OTHER_DATA else error from None
         batches, count = progress.batches_seen - batches, progress.samples_seen - count
+        if result.outcome != "aborted":
+            self._trainer_state.end_step()
         if result.applied:
             self._trainer_state.grad_norm = result.grad_norm
             # A stock rank adds up its own share.

@@ -10,6 +10,7 @@ the loss's scale. Such a pass waits for the true number, and runs at the stock l
 
 import math
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import compress, zip_longest
@@ -43,14 +44,14 @@ class Passes:
         self._has_own_backward = False
         # The number of the first micro-batch in the owner's step under way.
         self._first = 0
-        # Of this worker's latest step: its input tokens, operations and weighted losses.
-        self.tokens, self.flops = 0, 0.0
+        # Of this worker's latest step: its operations, weighted losses and, by rank, input tokens.
+        self.flops, self.tokens = 0.0, Counter[int]()
         self.losses: list[float] = []
 
     def run(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[bool]:
         """Pauses before each of this rank's passes; or once, with False, if it has none."""
         trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
-        self._job, self.tokens, self.flops, self.losses = job, 0, 0.0, []
+        self._job, self.tokens, self.flops, self.losses = job, Counter({job.rank: 0}), 0.0, []
         # A worker with no batch must gather the same type as the others.
         trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
@@ -76,10 +77,10 @@ class Passes:
                     step.next_batch()
                     is_last = step.is_last if step.mirror.is_on else not step.has_more
                     trainer.accelerator.sync_gradients = is_last
-                    self._pass(inputs, labels, share, whole)
+                    with swapped(trainer, **{"log": _unheard} if step.is_replica else {}):
+                        self._pass(inputs, labels, share, whole)
                     step.mirror.end_pass()
-                    if not step.is_replica:
-                        self._count(inputs)
+                    self._count(inputs)
         if self._counts and not step.trial:
             self._counts.end()
 
@@ -193,15 +194,17 @@ class Passes:
         return sum(losses)
 
     def _count(self, inputs: Any) -> None:
-        trainer = self._trainer
-        self.flops += float(trainer.floating_point_ops(inputs))
+        trainer, step = self._trainer, self._step
+        if not step.is_replica:
+            self.flops += float(trainer.floating_point_ops(inputs))
         if trainer.args.include_num_input_tokens_seen != "no":
             with (
                 swapped(trainer.accelerator, gather=_own),
                 swapped(trainer.state, num_input_tokens_seen=0),
             ):
                 trainer._track_num_input_tokens(inputs)
-                self.tokens += trainer.state.num_input_tokens_seen
+                rank = step.mirror.place_of(step.given - 1) if step.is_replica else self._job.rank
+                self.tokens[rank] += trainer.state.num_input_tokens_seen
 
 
 class _Trial:
@@ -248,6 +251,10 @@ class _Trial:
                 f"a loss of which only a part is divided by num_items_in_batch {_UNKNOWN_COUNT}"
             )
         return share > 0.5
+
+
+def _unheard(*_: object, **__: object) -> None:
+    """The rank that owns the batch logs it."""
 
 
 def _own(value: Tensor) -> Tensor:

@@ -1,13 +1,19 @@
 """What a trainer notes down as it trains, for the job's checkpoints."""
 
 import json
-from collections import Counter
+from collections import ChainMap, Counter
+from collections.abc import Callable
 from dataclasses import fields
-from typing import Any
+from operator import ne
+from typing import Any, NamedTuple
 
 import torch
 from transformers import EarlyStoppingCallback
 from transformers.trainer_callback import ExportableState
+
+from cotune.torch.adapter import TrainerAdapter
+from cotune.torch.checkpoint.state import Progress
+from cotune.torch.holding import copied
 
 FORMAT = 2
 REQUESTS = "should_log", "should_evaluate", "should_save"
@@ -15,6 +21,15 @@ REQUESTS = "should_log", "should_evaluate", "should_save"
 _DERIVED = {"max_steps", "num_train_epochs", "train_batch_size"}
 _DERIVED |= {"logging_steps", "eval_steps", "save_steps"}
 _DERIVED |= {"is_local_process_zero", "is_world_process_zero"}
+
+
+class _Books(NamedTuple):
+    """All that is saved of the trainer and its callbacks, and so all that an abort takes back."""
+
+    state: dict[str, Any]
+    callbacks: dict[str, Any]
+    # Only for a save, as the script's handler of a signal may have set these in the step.
+    control: dict[str, bool]
 
 
 class SavedTrainerState:
@@ -42,20 +57,56 @@ class SavedTrainerState:
         # Of the latest step, for a log that is still to come.
         self.grad_norm: float | None = None
         self.rate: float | None = None
+        # The last step's input tokens have yet to be added up over the ranks.
+        self.owes_tokens = False
+        # Until a step is committed: from before `on_step_begin`, and from before its passes.
+        self._before_step: _Books | None = None
+        self._before_passes: _Books | None = None
 
-    def state_dict(self) -> dict[str, Any]:
+    def begin_step(self) -> None:
+        """Call it before `on_step_begin` and after. Only a relaunch repeats that hook."""
+        state, callbacks, control = self._books()
+        lists = {name: [*it] for name, it in state.items() if isinstance(it, list)}
+        self._before_passes = _Books(state | lists, copied(callbacks) if callbacks else {}, control)
+        self._before_step = self._before_step or self._before_passes
+
+    def take_back_step(self) -> None:
+        self._put_back(self._before_passes)
+
+    def end_step(self) -> None:
+        self._before_step = self._before_passes = None
+
+    def _books(self) -> _Books:
         state, control = self._trainer.state, self._trainer.control
         kept = {f.name: getattr(state, f.name) for f in fields(state) if f.name not in _DERIVED}
         callbacks = {name: each.state() for name, each in self._callbacks().items()}
+        return _Books(kept, callbacks, dict(vars(control)))
+
+    def _put_back(self, books: _Books | None) -> None:
+        if not books:
+            return
+        for name, value in books.state.items():
+            setattr(self._trainer.state, name, [*value] if isinstance(value, list) else value)
+        for name, callback in self._callbacks().items():
+            before = books.callbacks.get(name, {})
+            if json.dumps(before, default=_plain) != json.dumps(callback.state(), default=_plain):
+                _restore(callback, copied(before))
+
+    def state_dict(self) -> dict[str, Any]:
+        kept, callbacks, control = self._before_step or self._books()
         # A signal may fall inside an evaluation.
-        requests = [name for name in REQUESTS if getattr(control, name)]
+        requests = [name for name in REQUESTS if control[name]]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
         saved = {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
         log = json.dumps([self.grad_norm, self.rate], default=_plain)
-        return saved | {"unended": self.unended, "log": log, "job": self.job}
+        ends_epoch = control["should_epoch_stop"] and not control["should_training_stop"]
+        left = {"unended": self.unended, "owes tokens": self.owes_tokens, "ends epoch": ends_epoch}
+        return saved | left | {"log": log, "job": self.job}
 
     def load_state_dict(self, saved: Any) -> None:
         self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
+        self._put_back(self._before_step)
+        self.end_step()
         if self.has_begun and saved == self.state_dict():
             return
         trainer, notes = self._trainer, json.loads(saved["json"])
@@ -67,13 +118,14 @@ class SavedTrainerState:
         has_stopped = stops and not requests
         if is_stock_resume and has_stopped and state["global_step"] == trainer.state.global_step:
             return  # The script's own checkpoint is as new, and has been loaded.
-        self.unended = saved.get("unended", 0)
+        self.unended, self.owes_tokens = saved.get("unended", 0), saved.get("owes tokens", False)
         self.grad_norm, self.rate = json.loads(saved.get("log", "[null, null]"))
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
         self.stops, self.open_epoch, self._requests = stops, open_epoch, requests
         vars(trainer.control).update({name: name in requests for name in REQUESTS})
-        trainer.control.should_training_stop = trainer.control.should_epoch_stop = False
+        trainer.control.should_training_stop = False
+        trainer.control.should_epoch_stop = not self.has_begun and saved.get("ends epoch", False)
         # As after the trainer's own resume, the means of the loss and the speed begin here.
         trainer._initial_global_step = trainer._globalstep_last_logged = state["global_step"]
         trainer._initial_num_input_tokens_seen = state["num_input_tokens_seen"]
@@ -136,6 +188,42 @@ class Flops:
                 self._trainer_state.unlogged = saved["logged"], saved["loss"]
 
 
+class Tokens:
+    """The last step's input tokens, in case a rank dies before the ranks have added them up."""
+
+    def __init__(self, trainer: Any, trainer_state: SavedTrainerState) -> None:
+        self._trainer, self._trainer_state = trainer, trainer_state
+        # By step, and then by rank. In a mirrored step, a worker counts other pods' too.
+        self._counts: dict[int, dict[int, int]] = {}
+
+    def note(self, job: TrainerAdapter, by_rank: dict[int, int]) -> None:
+        """Before a commit. Until that ends, either step may be the one to be saved."""
+        step = job.progress.step
+        self._counts = {step: self._counts.get(step, {}), step + 1: by_rank}
+        if job.workers > 1:
+            job.back_up({"tokens": self._counts})
+
+    def add_up(self, own: int) -> None:
+        self._add(int(self._trainer.accelerator.gather(torch.tensor(own)).sum()))
+
+    def of_all(self, _: Any, of_rank: Callable[[int], Any], had: int, at: Progress) -> Any:
+        """A rank whose count has reached no other is taken to have had the others' mean."""
+        counts = [(of_rank(rank) or {}).get(at.step, {}) for rank in range(had)]
+        known = dict(ChainMap(*counts))
+        return {"sum": round(sum(known.values()) * had / (len(known) or 1))}
+
+    def state_dict(self) -> dict[Any, Any]:
+        return self._counts
+
+    def load_state_dict(self, saved: Any) -> None:
+        if self._trainer_state.owes_tokens:
+            self._add(saved["sum"])
+
+    def _add(self, tokens: int) -> None:
+        self._trainer.state.num_input_tokens_seen += tokens
+        self._trainer_state.owes_tokens = False
+
+
 def _plain(value: Any) -> Any:
     """A metric may be an array, or anything at all."""
     if hasattr(value, "tolist"):
@@ -145,8 +233,11 @@ def _plain(value: Any) -> Any:
 
 def _restore(callback: Any, saved: dict[str, Any]) -> None:
     """In place, as the script may hold the callback."""
-    present = json.loads(json.dumps(callback.state().get("args", {}), default=_plain))
-    if saved.get("args", present) != present:
+    present = callback.state().get("args", {})
+    args = (
+        json.loads(json.dumps(it, default=_plain)) for it in (saved.get("args", present), present)
+    )
+    if ne(*args):
         vars(callback).update(vars(type(callback)(**saved["args"])))
     for name, value in saved.get("attributes", {}).items():
         setattr(callback, name, value)
