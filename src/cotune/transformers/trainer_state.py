@@ -12,7 +12,6 @@ from transformers import EarlyStoppingCallback
 from transformers.trainer_callback import ExportableState
 
 from cotune.torch.adapter import TrainerAdapter
-from cotune.torch.checkpoint.state import Progress
 from cotune.torch.holding import copied
 
 FORMAT = 2
@@ -206,7 +205,7 @@ class Tokens:
     def add_up(self, own: int) -> None:
         self._add(int(self._trainer.accelerator.gather(torch.tensor(own)).sum()))
 
-    def of_all(self, _: Any, of_rank: Callable[[int], Any], had: int, at: Progress) -> Any:
+    def of_all(self, _: Any, of_rank: Callable[[int], Any], had: int, at: Any) -> Any:
         """A rank whose count has reached no other is taken to have had the others' mean."""
         counts = [(of_rank(rank) or {}).get(at.step, {}) for rank in range(had)]
         known = dict(ChainMap(*counts))
