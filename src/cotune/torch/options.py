@@ -122,7 +122,7 @@ class Options:
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
             raise InputError(f"stage is a name for this part of the training, not {self.stage!r}")
         self.keep = [self.keep] if isinstance(self.keep, str) else self.keep
-        if {*self.keep} - {"buffers", "step"} and not self.stage:
+        if {*self.keep} - {"buffers", "generators", "step"} and not self.stage:
             raise InputError("keep says what a new stage takes from the last, so it needs `stage`")
         if self.quorum > 1:
             raise InputError(f"quorum is a share of the workers, at most 1, not {self.quorum!r}")

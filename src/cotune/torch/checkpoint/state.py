@@ -197,12 +197,12 @@ class TrainingState:
         self._is_resized = self._has_unknown_function = False
         names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
         # These need no stage, and name no part.
-        self.keeps = {"buffers", "step"}.intersection(keep) - names.keys()
+        self.keeps = {"buffers", "generators", "step"}.intersection(keep) - names.keys()
         keep = [name for name in keep if name not in self.keeps]
         if unknown := set(keep) - {name for name, it in names.items() if it != "scheduler"}:
             raise InputError(
                 f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler', 'buffers', "
-                "'step' and the names in `state` and `shared`"
+                "'generators', 'step' and the names in `state` and `shared`"
             )
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
