@@ -121,6 +121,21 @@ def test_encrypted_collectives_give_what_gloos_own_do(tmp_path):
         assert sealed == stock
 
 
+def sum_as_one_rank_has_ended_its_job(pods):
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    following(pods)
+    if dist.get_rank():
+        RateLimiter.current = None
+    dist.all_reduce(total := torch.ones(5000))
+    return total.mean().item()
+
+
+@pytest.mark.parametrize("pods", [(0, 0), (0, 1)])
+def test_ranks_may_enter_a_collective_on_either_side_of_the_jobs_end(tmp_path, pods):
+    assert Launcher(tmp_path, "cotune").run(sum_as_one_rank_has_ended_its_job, pods) == [2, 2]
+
+
 def paid_for_each():
     dist.init_process_group("gloo")
     groups.seal_groups(Ticket(job="job", key=b"shared"))

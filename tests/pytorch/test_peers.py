@@ -2,8 +2,9 @@ import os
 import queue
 import signal
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
+import psutil
 import pytest
 import torch
 import torch.distributed as dist
@@ -67,6 +68,29 @@ def test_a_ranks_death_reaches_all_others_as_sigterm(tmp_path, victim):
     workers = [launcher.start(rank, one_leaves, victim, True) for rank in range(3)]
     workers.pop(victim)
     assert [each.result() for each in workers] == [([signal.SIGTERM], True)] * 2
+
+
+def one_dies_before_its_child():
+    dist.init_process_group("gloo")
+    heard, (reading, writing) = queue.SimpleQueue(), os.pipe()
+    signal.signal(signal.SIGTERM, lambda number, _: heard.put(number))
+    dist.broadcast_object_list(survivor := [os.getpid()])
+    with closing(Peers("127.0.0.1")):
+        if dist.get_rank() and not os.fork():
+            os.write(writing, b"!")
+            with suppress(psutil.Error):
+                psutil.Process(*survivor).wait(60)
+            os._exit(0)
+        if dist.get_rank():
+            os.read(reading, 1)
+            os.kill(os.getpid(), signal.SIGKILL)
+        return heard.get(timeout=20)
+
+
+def test_a_ranks_child_does_not_hide_its_death(tmp_path):
+    launcher = Launcher(tmp_path, "ddp")
+    survivor, _ = (launcher.start(rank, one_dies_before_its_child) for rank in range(2))
+    assert survivor.result() == signal.SIGTERM
 
 
 def test_ranks_that_end_signal_nobody(tmp_path):

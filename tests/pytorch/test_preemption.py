@@ -98,3 +98,45 @@ def test_a_child_is_ended_by_a_signal_that_comes_just_after_its_fork():
     finally:
         held.disarm()
         signal.signal(signal.SIGTERM, before)
+
+
+def off_the_main_thread(folder, has_handler, comes_back):
+    def save():
+        (folder / "saved").touch()
+        held.due.set()
+        is_saved.set()
+
+    def script():
+        held.arm()
+        os.kill(os.getpid(), signal.SIGTERM)
+        if comes_back:
+            is_saved.wait()
+            held.deliver()
+        is_heard.wait()
+        held.deliver()
+        held.disarm()
+
+    def handle(*_):
+        heard.append((folder / "saved").exists())
+        is_heard.set()
+
+    heard, is_saved, is_heard = [], threading.Event(), threading.Event()
+    held = preemption.Preemption(25, save, int, int)
+    signal.signal(signal.SIGTERM, handle if has_handler else signal.SIG_DFL)
+    (thread := threading.Thread(target=script)).start()
+    thread.join()
+    time.sleep(0.1)
+    os._exit(heard != [True])
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_a_job_off_the_main_thread_is_saved_before_a_signal_takes_its_course(
+    tmp_path, has_handler, comes_back
+):
+    launcher = Launcher(tmp_path, "ddp", 1)
+    worker = launcher.start(0, off_the_main_thread, tmp_path, has_handler, comes_back)
+    worker.process.join(30)
+    code = worker.process.exitcode
+    worker.kill()
+    assert code == (0 if has_handler else -signal.SIGTERM) and (tmp_path / "saved").exists()

@@ -162,11 +162,9 @@ def _sealed_methods(ticket: Ticket) -> dict[str, Callable[..., Any]]:
 
 
 def _is_inside_pod(group: dist.ProcessGroup) -> bool:
-    """Only a running job knows its workers' pods."""
-    if not (limiter := RateLimiter.current):
-        return False
-    first, *others = dist.get_process_group_ranks(group)
-    return all(limiter.shares_pod(first, each) for each in others)
+    """All of its ranks must say the same of a call, or one would seal what another does not."""
+    pods, ranks = RateLimiter.known_pods, dist.get_process_group_ranks(group)
+    return max(ranks) < len(pods) and len({pods[each] for each in ranks}) == 1
 
 
 def _in_full(method: str, given: Sequence[Any], named: dict[str, Any]) -> tuple[Any, ...]:

@@ -26,6 +26,7 @@ from torch.distributed.distributed_c10d import _world
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import derive_key
 from cotune.transport import tcp
+from cotune.transport.sockets import close_in_children
 
 # On a line, any other word is a signal's number.
 _GOODBYE, _STAYING, _DESERTION, _DEATH = 0, 253, 254, 255
@@ -69,6 +70,7 @@ class Peers:
         # A further signal or a loss, which came before this rank was done with the last.
         self._put_off, self._hearing = 0, RLock()
         for line in self._lines:
+            close_in_children(line)
             line.settimeout(None)
             tcp.keep_alive(line, **_KEEPALIVE)
             line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

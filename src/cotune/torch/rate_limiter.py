@@ -35,6 +35,8 @@ class RateLimiter:
 
     # Of the job that is running in this process. With none there is no grant.
     current: ClassVar["RateLimiter | None"] = None
+    # By rank. They outlast the job, as its ranks end it at different points of their collectives.
+    known_pods: ClassVar[Sequence[int]] = ()
 
     def __init__(self) -> None:
         self._pods: Sequence[int] = ()
@@ -46,6 +48,7 @@ class RateLimiter:
     def follow(self, pods: Sequence[int], pacer: Pacer | None) -> None:
         """`pods` is by rank."""
         self._pods, self._pacer = pods, pacer
+        RateLimiter.known_pods = pods
 
     def end(self, error: BaseException | None) -> None:
         """A launch that has failed gets no grant again, so a call that waits for one raises."""

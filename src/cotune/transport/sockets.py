@@ -44,6 +44,10 @@ class PortInUse(CotuneError):
     pass
 
 
+def close_in_children(sock: socket.socket) -> None:
+    _opened.add(sock)
+
+
 def _close_inherited() -> None:
     """A forked child, such as a data loader, may outlive a killed worker. It must not keep that
     worker's port taken, nor hide its death from its peers.
@@ -177,7 +181,7 @@ class Listener:
             if self._is_behind and _has_hung_up(sock):
                 sock.close()
                 continue
-            _opened.add(sock)
+            close_in_children(sock)
             sock.setblocking(False)
             if len(self._strangers) >= MAX_STRANGERS:
                 self._drop_oldest()
@@ -235,7 +239,7 @@ def _new_socket(host: str, dscp: int) -> socket.socket:
         sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setblocking(False)
-    _opened.add(sock)
+    close_in_children(sock)
     return sock
 
 

@@ -23,6 +23,8 @@ from weakref import WeakSet
 
 import torch
 
+from cotune.torch.engines.diversion import Diversion
+
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
@@ -112,6 +114,10 @@ class Preemption:
         self._deafness = 0
         self._theirs: dict[int, Any] = {}
         self._listener: _Listener | None = None
+        # Once the script has taken a step off the main thread.
+        self._diversion: Diversion | None = None
+        # The `due` of the last signal that it has passed on.
+        self._passed_on: threading.Event | None = None
         self.pending: int | None = None
         # The job is saved, or waiting for that is of no more use.
         self.due = threading.Event()
@@ -121,22 +127,32 @@ class Preemption:
 
     def arm(self) -> None:
         """Call it often, as a script may set its own handler at any time."""
+        _armed.add(self)
+        if threading.get_ident() != self._main and not self._listener:
+            self._diversion = self._diversion or Diversion(SIGNALS, self._hear_diverted)
+            self._diversion.arm()
         if threading.get_ident() != self._main:
             return
+        if diversion := self._diversion:
+            self._diversion = None
+            diversion.disarm()
         for number in SIGNALS:
             handler = getsignal(number)
             if handler not in (self._handle, signal.SIG_IGN, None):
                 self._theirs[number] = signal.signal(number, self._handle)
         if not self._listener and hasattr(socket, "SO_PASSCRED"):
             self._listener = _Listener(self._overhear)
-        _armed.add(self)
 
     def give_back_handlers(self) -> None:
+        if self._diversion:
+            self._diversion.disarm()
         for number, handler in self._theirs.items():
             if signal.getsignal(number) == self._handle:
                 signal.signal(number, handler)
 
     def disarm(self) -> None:
+        if self._diversion:
+            self._diversion.disarm()
         if threading.current_thread() is threading.main_thread():
             self.give_back_handlers()
             if listener := self._listener:
@@ -209,6 +225,8 @@ class Preemption:
         due.set()
         if number is None:
             return
+        if self._diversion:
+            return self._pass_on_diverted(number, due)
         try:
             self._pass_on(number, None)
         finally:
@@ -252,6 +270,23 @@ class Preemption:
             self._when_safe(self.deliver)
         return None
 
+    def _hear_diverted(self, number: int) -> None:
+        with self._noting:
+            if self.pending is None:
+                self._theirs[number] = getsignal(number)
+                return self._note(number)
+            first, due = self.pending, self.due
+        if signal.SIGINT in (number, first) and time.monotonic() - self._since > _IMPATIENT_S:
+            self._pass_on_diverted(first, due)
+        return None
+
+    def _pass_on_diverted(self, number: int, due: threading.Event) -> None:
+        """Once for each signal, by the script's thread or else for it."""
+        with self._noting:
+            is_new, self._passed_on = self._passed_on is not due, due
+        if is_new and self._diversion:
+            self._diversion.pass_on(number)
+
     def _overhear(self, number: int) -> None:
         with self._noting:
             is_new = self.pending is None and not (self._reminded or self._delivering)
@@ -267,7 +302,8 @@ class Preemption:
     def _remind(self, number: int, due: threading.Event) -> None:
         theirs, stock = self._theirs[number], (signal.SIG_DFL, signal.default_int_handler)
         ends_script = theirs in stock or hasattr(theirs, "ends_script")
-        if not due.wait(_STUCK_SHARE * self._grace_s) and ends_script and self._is_stuck():
+        can_raise = ends_script and not self._diversion
+        if not due.wait(_STUCK_SHARE * self._grace_s) and can_raise and self._is_stuck():
             self._reminded = True
             signal.pthread_kill(self._main or 0, number)
         if not due.wait((1 - _STUCK_SHARE) * self._grace_s):
@@ -277,7 +313,9 @@ class Preemption:
             time.sleep(_REMIND_S)
             with self._noting:
                 if self.due is not due:
-                    return
+                    return None
+                if self._diversion:
+                    return self._pass_on_diverted(number, due)
                 if self._reminded and self._theirs[number] == signal.SIG_DFL:  # In native code.
                     ctypes.pythonapi.PyOS_setsig(number, None)
                 self._reminded = True
