@@ -31,7 +31,7 @@ This is each fault, what a job does about it and how long that takes, as of 0.6.
 | a new process has another `WORLD_SIZE`, model, goal, batch, `accumulation` or `max_grad_norm` | refuses it. If it is rank 0 and the others are too few to train, it counts as a second launch |
 | a rank that it needs, or the store, is away for 30 minutes | saves or stashes its last step, and fails |
 
-All workers stop at one step: each casts no further vote, and keeps its links open until all have applied the last step that all voted for. A job with `state` waits up to two fifths of the grace for that.
+All workers stop at one step: each casts no further vote, and keeps its links open until all have applied the last step that all voted for. Past a second or so, they wait only for a step that some rank has begun to apply, [for as long as the others are in touch](bugs/a-live-rank-was-left-a-step-behind.md). A job with `state` waits up to two fifths of the grace.
 Its ranks also apply a step only once all know that all can, which adds two passes over the vote tree to each step. One that a cut catches in the second pass waits to hear whether another has applied it: for a minute, or three fifths of its grace.
 Until its next generation, a script's own collectives get only 4 kB/s.
 

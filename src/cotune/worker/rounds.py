@@ -308,6 +308,12 @@ class Rounds:
     def halt(self, follows: bool) -> None:
         self._spread(self.halting.halt(follows))
 
+    def pause(self) -> None:
+        self._spread(self.halting.pause())
+
+    async def may_apply(self, step: int) -> None:
+        await self.until(lambda: self.halting.begin_update(step))
+
     def note_applied(self, step: int) -> None:
         self._spread(self.halting.note_applied(step))
 

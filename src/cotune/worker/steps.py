@@ -46,6 +46,7 @@ from cotune.worker.kinds.step import Decided, Stepping, hand_up_backup
 from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.kinds.summing import Summing
 from cotune.worker.kinds.twinning import Twinning
+from cotune.worker.laggards import await_laggards
 from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.recovery.busy_script import BusyScript
@@ -196,11 +197,11 @@ class Generation:
         if isinstance(trainer := self._trainer, HasSlices):
             self.training.add_done_callback(lambda _: trainer.leave(start.configuration.generation))
 
-    async def wind_down(self, committed: Position | None) -> None:
+    async def wind_down(self, committed: Position | None, is_signalled: Callable[[], bool]) -> None:
         """Stops training, but never in the middle of an update. None: no lead has called."""
         if not self.training:
             return
-        await self._stop_together(committed)
+        await self._stop_together(committed, is_signalled)
         # An update that a machine's workers give up, each does again alone and in its own memory.
         self._rounds.machine.wind_down()
         with contextlib.suppress(TimeoutError):
@@ -212,7 +213,9 @@ class Generation:
             self.training.cancel()
         await asyncio.wait([self.training])
 
-    async def _stop_together(self, committed: Position | None) -> None:
+    async def _stop_together(
+        self, committed: Position | None, is_signalled: Callable[[], bool]
+    ) -> None:
         rounds, context = self._rounds, self._context
         rounds.halt(follows=rounds.mirrors and not (rounds.mirror.leads or context.has_rank_state))
         if not (self._stepping or rounds.halting.voted >= self._first_step):
@@ -227,14 +230,21 @@ class Generation:
                     await rounds.until(lambda: not rounds.halting.may_lag)
                 if rounds.parcels.in_use:
                     await rounds.exchange.drained()
-        may_wait = self._may_wait_on if context.has_rank_state else self._awaits_twins
-        if (context.has_rank_state or may_wait(began)) and not rounds.halting.is_over:
+        if rounds.halting.is_over:
+            return
+        if context.has_rank_state:
             rounds.give_up_grant()
             self.awaits_word = True
-            while not rounds.halting.is_over and may_wait(began):
+            while not rounds.halting.is_over and self._may_wait_on(began):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_S):
                         await rounds.until(lambda: rounds.halting.is_over)
+        elif self._may_have_laggards(is_called=committed is not None):
+            # Its lead's claim to the last step keeps any other launch from using the grant.
+            if not self._placement.keeps_checkpoints:
+                rounds.give_up_grant()
+            self.awaits_word = True
+            await await_laggards(context, rounds, self.usual_step.seconds, is_signalled)
 
     def _may_wait_on(self, began: float) -> bool:
         """One step of difference would send a job with `state` back. A link may come up again."""
@@ -244,12 +254,12 @@ class Generation:
         is_doubt_borne = self._rounds.is_in_doubt and has_time and now < began + LONGEST_WAIT_S
         return is_doubt_borne or now < began + _HALTING_SHARE * grace
 
-    def _awaits_twins(self, began: float) -> bool:
-        """They end long after their pod's vote, and a pod that gave up would fetch the state."""
-        rounds, most_s = self._rounds, _HALTING_SHARE * self._placement.grace
-        agreed = rounds.halting.agreed
-        is_due = agreed is not None and agreed <= self._twinning.last_step and not rounds.down
-        return is_due and self._clock() < began + min(2 * self.usual_step.seconds, most_s)
+    def _may_have_laggards(self, is_called: bool) -> bool:
+        """Streaming pods land a step that they lack in the next generation."""
+        rounds = self._rounds
+        have_halted = rounds.halting.agreed is not None and not is_in_step(self._trainer)
+        is_whole = (is_called or have_halted) and not rounds.down
+        return is_whole and not rounds.configuration.setting.kind.pods_differ
 
     def hear_of_leaver(self, held: Position) -> None:
         if self.training:
@@ -363,6 +373,7 @@ class Generation:
         if start.has_rank_state:  # Ranks that end a step apart would send the job back.
             await rounds.all_can_apply()
         await self._stands()
+        await rounds.may_apply(step.verdict.stamp.step)
         committed = self._clock()
         async with self._applying:
             applied = await step.apply()
@@ -529,7 +540,8 @@ class Generation:
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (is_anew or verdict.orders.last or self.finished):
             await self._adopt_start(sharing, verdict, giver_first)
-        if not (shards.is_unfinished or start.is_alone):
+        has_entered = start.is_alone and carried and carried.position == position
+        if not (shards.is_unfinished or has_entered):
             trainer = self._trainer
             loaded = trainer.take_loaded_digest() if isinstance(trainer, TakesSnapshots) else 0
             entered = *position, loaded or self._digest, carried.position[0] if carried else 0

@@ -22,13 +22,11 @@ def seeds(text):
 # By the one breach that each may have, those that still fail.
 OPEN = {
     "but only stashed": seeds(
-        """6014081 6020009 6104014 6910073 6913036 6928009 6929048 6932051 6941024
-        6941043 6942070 6947011 6954325 6955040 6956293 6956369 6959038 6960043 6960053 6960347
-        7300193 7300538 7301135 7301291 7301814"""
+        """6014081 6020009 6104014 6910073 6928009 6929048 6932051 6941024 6941043
+        6947011 6954325 6955040 6956293 6956369 6959038 6960043 6960053 6960347 7300538 7301135
+        7301291"""
     ),
     "did steps|began behind": seeds("6955021"),
-    "began behind rank": seeds("7301741"),
-    "another lead has begun": seeds("6920024 6920031 6961162"),
     "job's end|did not end": seeds("6931036 6931045 6954144 7301276"),
 }
 KNOWN = {seed: breach for breach, its in OPEN.items() for seed in its}

@@ -3,6 +3,7 @@
 import pytest
 
 from cotune.core.configuration import REST, Grant, Reason, Setting
+from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied
 from cotune.tuning.policy import Decision
 from rigs.explorer import broken
@@ -11,9 +12,11 @@ from rigs.explorer.network import CONTROLLER
 from rigs.explorer.schedule import Faults, explore, judge
 from rigs.explorer.world import World
 from rigs.toy import JOB
-from tests.lab.explorer.test_stories import entered, finish, kill_all
+from tests.lab.explorer.test_stories import cut_off, entered, finish, kill_all
 
 RESTED, SUMMED = Setting(32, 1, landing=REST), Setting(32, 1)
+# No schedule has a fault of 120 s, so the judge lets resting pods go on only after a death.
+TAKEN_OVER = "two sides: generation 3 has no rank of the one before"
 
 
 @pytest.fixture
@@ -111,6 +114,31 @@ def test_a_cut_from_the_resting_pods_costs_no_step(resting, beside_the_rest):
     cut_spine(world, 3, 60, *beside_the_rest)
     finish(world)
     assert entered(world) == [0, 0, 200]
+
+
+def test_the_awake_pod_stops_before_the_others_may_go_on_without_it(resting):
+    world = resting([0, 1], steps=1200)
+    cut_spine(world, 3, 150, CONTROLLER)
+    assert world.run() and judge(world) == [TAKEN_OVER]
+    during = [each for each in world.of(RoundApplied) if 3 < each.at < 153]
+    awake, rested = ([each.at for each in during if each.rank == rank] for rank in (0, 1))
+    assert 100 < max(awake) < min(rested)
+
+
+def test_it_trains_on_with_no_controller_while_they_are_in_touch(resting):
+    world = resting([0, 1], steps=1200)
+    cut_off(world, CONTROLLER, 3, 150)
+    finish(world)
+    assert any(130 < each.at < 153 for each in world.of(RoundApplied))
+
+
+@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1]], ids=str)
+def test_they_go_on_if_all_that_are_awake_hang(resting, pods):
+    world = resting(pods)
+    world.at(5, world.hangs.update, dict.fromkeys(range(pods.count(0)), 300))
+    world.run()
+    assert TAKEN_OVER in judge(world) and not check(world.events).violations
+    assert any(each.rank == len(pods) - 1 and each.at < 160 for each in world.of(RoundApplied))
 
 
 def test_a_build_in_which_they_take_over_is_caught(resting):

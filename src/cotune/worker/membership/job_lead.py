@@ -81,7 +81,7 @@ class JobLead:
         self._clock, self._senses = asyncio.get_running_loop().time, senses
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
-        saves, launched_at = place.keeps_checkpoints, None if last else self._clock()
+        saves, launched_at = place.keeps_checkpoints, None if last else context.holdings.born_at
         self._lead = kind(ticket.control_interval, saves, context.winding_down_s, launched_at)
         self._controller = ControllerLink(context, self._lead, self._perform)
         self._roster = Roster(
@@ -412,6 +412,8 @@ class JobLead:
             self._end_generation("lost-worker", "the job has gone on without its pod")
         elif roster.is_alone:
             course.regroup("rejoined", "its pod has trained alone")
+        if self._outage.may_be_replaced(self._clock()):
+            self._end_generation("lost-worker", "the pods that rest may go on without this one")
         if roster.running and self._controller.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
@@ -621,7 +623,8 @@ class JobLead:
             if self.is_ending:
                 doubt = Doubt.NONE
             elif roster.running:
-                doubt = self._senses.doubt()
+                is_unled = roster.awake and self._controller.lacks_leader
+                doubt = max(self._senses.doubt(), Doubt.IDLE if is_unled else Doubt.NONE)
             else:
                 has_run = any(newest_of(roster.answers))
                 doubt = Doubt.TROUBLE if roster.is_asked_to_save else Doubt(Doubt.IDLE * has_run)

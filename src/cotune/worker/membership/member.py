@@ -114,7 +114,7 @@ class Member:
         self._came_new = True
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
-        notice.on_change = self._on_notice
+        notice.on_change, notice.awaits_others = self._on_notice, self._awaits_others
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -493,7 +493,7 @@ class Member:
     async def _leave_generation(self, call: RollCall | None) -> None:
         self._present = None
         if generation := self._generation:
-            await generation.wind_down(call.committed if call else None)
+            await generation.wind_down(call.committed if call else None, self._is_hurried)
             generation.close()
             self._step_s = generation.usual_step.seconds or self._step_s
         self._generation = None
@@ -564,6 +564,14 @@ class Member:
     @property
     def _is_leaving(self) -> bool:
         return self._notice.waits or self._inherited is not None
+
+    def _is_hurried(self) -> bool:
+        return bool(self._departure) and not self._notice.can_wait
+
+    def _awaits_others(self) -> bool:
+        """From any thread."""
+        generation = self._generation
+        return bool(generation and generation.awaits_word and not self._context.has_rank_state)
 
     @property
     def _is_let_go(self) -> bool:

@@ -16,6 +16,8 @@ from cotune.worker.placement import QUORUM, Placement
 
 # Once a leader is back, the other pods get this long to be in the next generation too.
 _RETURN_S = 10.0
+# A leader awaits a silent pod for 120 s from its last report. The rest is for noticing the cut.
+_UNLED_S = 100.0
 
 
 class Outage:
@@ -27,7 +29,7 @@ class Outage:
         self._needs_quorum = place.quorum > QUORUM
         # Of the last generation, if it may go on alone: the ranks of this pod, and the other pods.
         self._ranks, self._others = set[int](), set[int]()
-        self._stuck_since, self._until = inf, -inf
+        self._stuck_since, self._until, self._led_at = inf, -inf, inf
         # The last step, which that generation was to take over from the workers' memory.
         self._carried: Position | None = None
 
@@ -55,6 +57,14 @@ class Outage:
         is_due = now <= self._until and (is_stuck or lacks_pod)
         is_enough = not self._needs_quorum or roster.is_quorum(self._ranks)
         return bool(is_able and is_due and is_enough and self._ranks <= roster.connected)
+
+    def may_be_replaced(self, now: float) -> bool:
+        """Resting pods that a leader hears go on without this one, which must stop first."""
+        roster = self._roster
+        self._led_at = self._led_at if self._controller.lacks_leader else now
+        if not (roster.running and roster.awake) or self._ranks or now - self._led_at < _UNLED_S:
+            return False
+        return not roster.is_unopposed(roster.connected)
 
     def group(self) -> dict[int, Present] | None:
         """The pod's answers, if all its ranks hold the last step that was decided."""
