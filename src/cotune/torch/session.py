@@ -33,7 +33,7 @@ from cotune.torch.assembly import Script, make_learner, make_spec, open_data
 from cotune.torch.boundary import StepBoundary
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.late_work import DONE
-from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.recipe import Recipe, refuse_other_seed
 from cotune.torch.checkpoint.state import Progress, Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.engines.engine import Engine, OwesEvaluation
@@ -114,6 +114,8 @@ class Session(Generic[Batch]):
         if self._placement and pod:  # No machine has the whole state to stash.
             self._placement = msgspec.structs.replace(self._placement, quorum=1.0, stash=None)
         self.ticket = ticket = self._placement.ticket if self._placement else None
+        if self._placement and self._placement.keeps_checkpoints:
+            refuse_other_seed(self._placement.ticket, options.stage, options.seed)
         if ticket:
             cores.use(torch.get_num_threads())
             # If a process's first is on several threads, as Adam's is, it may get other bits.

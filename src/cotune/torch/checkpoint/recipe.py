@@ -11,6 +11,7 @@ import xxhash
 from torch import nn
 
 from cotune.core.errors import InputError
+from cotune.core.tickets import Ticket
 from cotune.torch.checkpoint.functions import Function, Point, as_text, functions_of, is_close
 from cotune.torch.source import Identity
 from cotune.torch.update.rates import Rates
@@ -22,6 +23,9 @@ _JOBS, _SCRIPTS = "the scheduler", "the scheduler named "
 _STATEFUL = ". If the function is the same, but reads your state, pass stateful_schedule=True"
 
 Facts = dict[str, str]
+
+# Of the jobs that this process has made, by the ticket's job and key, and the stage.
+_seeds: dict[tuple[str, bytes, str | None], int] = {}
 
 
 class Recipe:
@@ -197,6 +201,16 @@ class Recipe:
             facts |= {name: type(each).__name__, **dict(_leaves(name, each.state_dict()))}
         stock = ((_arguments_of(it), it.arguments) for it in self._functions)
         return facts | {name: its for name, its in stock if its is not None}
+
+
+def refuse_other_seed(ticket: Ticket, stage: str | None, seed: int | None) -> None:
+    """In one process that is a loop over seeds. A relaunch may take its seed from the clock."""
+    first = seed if seed is None else _seeds.setdefault((ticket.job, ticket.key, stage), seed)
+    if first != seed:
+        raise InputError(
+            f"this process has run the job {ticket.job} with seed={first}, so with seed={seed} it "
+            "would only resume that. Take a ticket under a new name for each seed"
+        )
 
 
 def _label(name: str) -> str:
