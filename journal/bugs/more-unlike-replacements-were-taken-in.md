@@ -1,6 +1,6 @@
 # More unlike replacements were taken in
 
-Ids: record4/stage_rank0, other_target, other_seed and unlike_lion. State: fixed.
+Ids: K59; record4/stage_rank0, other_target, other_seed and unlike_lion. State: fixed.
 
 A model found these while it tested [the last fix](an-edited-replacement-was-taken-in.md).
 
@@ -15,5 +15,5 @@ Cost: 32 bytes in each step's tally. Time was not measured.
 
 Test: `test_it_ends_only_itself`, whose six new cases failed before.
 
-The test of going back to the start passed without its fix at first, as its job never went back. Mending it showed what is still open: only the workers that knew the old order fail.
-The replacement takes the lead, and still waited for them after 200 s. No fix has been tried. `test_the_replacement_with_another_order_ends_too` is expected to fail.
+The test of going back to the start passed without its fix at first, as its job never went back. Mending it showed K59: only the workers that knew the old order failed, and the replacement then waited for them for good.
+The start's offer now names the order, so such a replacement ends only itself, and the job goes on with the next. `test_another_order_is_refused_though_the_job_goes_back_to_its_start` asks for both, in place of the others' failure.

@@ -32,7 +32,7 @@ class Written(NamedTuple):
         return cls(not shown, not sharded.lasting_state(), bool(gradient.changed()))
 
     def digest(self, optimizer: Optimizer) -> bytes:
-        """Of that, and of the options. Empty if tensors that the step writes overlap."""
+        """Of that, the options and the build. Empty if tensors that the step writes overlap."""
         groups = optimizer.param_groups
         stepped = [each for group in groups for each in group["params"] if each.grad is not None]
         states = (optimizer.state.get(each, {}) for each in stepped * self.state)
@@ -43,6 +43,8 @@ class Written(NamedTuple):
         options = (group.get(name) for group in groups for name in sorted(optimizer.defaults))
         numbers: list[Any] = [it for it in options if isinstance(it, _NUMERIC)]
         packed = np.hstack(numbers).astype(np.float64).tobytes()
+        # Another build may round otherwise, and would spoil its neighbours' weights too.
+        packed += f"{torch.__version__} {torch.backends.cpu.get_cpu_capability()}".encode()
         return digest([memoryview(packed), *map(raw, moved + read)]).to_bytes(8)
 
 
