@@ -1,6 +1,6 @@
 # A wrapped loader with lasting processes could not resume
 
-Ids: proof/3. State: fixed.
+Ids: proof/3, K15. State: fixed.
 
 A model found it by reading, and then showed it with `Job`. A wrapper, such as a prefetcher, around a `DataLoader` with `persistent_workers` could not resume in the middle of any epoch
 but the first: "the loader does not repeat the order". At an epoch's start it resumed, with another shuffle than an unbroken run's.
@@ -12,7 +12,8 @@ anew, so the first batch is not compared with the checkpoint's if the samplers a
 
 What those processes drew, such as an augmentation, still differed from an unbroken run's. As [under the trainers](a-trainers-lasting-loaders-draw-anew.md), the job now asks them for their generators when the wrapper's epoch ends, and a resume gives those back.
 On a cluster, a plain wrapper and one with a thread for each epoch then saw their unbroken runs' batches, through a signal between epochs and one in mid-epoch. With the thread, that held in 4 of 4 resumes without a shuffle, and in 1 of 2 with one.
-That was not traced; such a thread draws from the shuffle's generator while the job may be lending it.
+That was not traced at the time. A model later forced one cause in a test: the order has its generators only during a read, and a thread that `__iter__` starts may draw the shuffle between the opening and the first read. If opening a loader starts a thread, the first batch is now read within the opening.
+`test_a_thread_draws_its_shuffle_from_the_generator_as_the_epoch_found_it` shows it. The run on a cluster was not repeated, so another cause is not ruled out.
 
 Cost, not measured: a round trip to each process at an epoch's end, and two sets of their generators in a bookmark. A wrapper's thread that does not end is waited for once, for 2 s.
 

@@ -135,7 +135,6 @@ def test_steps_that_are_done_again_draw_as_an_unbroken_run(kind):
     assert run(0.5) == run(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new processes begin it again")
 @pytest.mark.parametrize("cause", ["redone step", "other quotas"])
 def test_a_modules_generator_draws_on_in_a_loaders_processes(cause):
     options = {"num_workers": 1, "multiprocessing_context": "fork"}

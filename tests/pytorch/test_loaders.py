@@ -2,6 +2,8 @@
 
 import os
 import random
+from array import array
+from functools import partial
 from itertools import chain, islice, repeat
 from queue import Queue
 from threading import Event, Thread
@@ -24,8 +26,10 @@ from torch.utils.data import (
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
+from cotune.torch.data import reader
 from cotune.torch.data.batches import Batches
 from cotune.torch.data.lasting import LastingLoaders
+from cotune.torch.data.tape import Tape
 from cotune.torch.generators import Generators
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line, line_updates
@@ -286,6 +290,41 @@ def test_a_wrapped_loaders_lasting_processes_draw_on(tmp_path, data, saved_after
     plain = lasting(data)
     assert unbroken == [batch.tolist() for _ in range(3) for batch in plain]
     plain._iterator._shutdown_workers()
+
+
+class Eager(Wrapped):
+    """Each epoch's thread begins to read only after the loader has been opened."""
+
+    def __iter__(self):
+        queue, self.may_read = Queue(), Event()
+
+        def read():
+            self.may_read.wait()
+            for batch in chain(self.loader, [None]):
+                queue.put(batch)
+
+        def get():
+            self.may_read.set()
+            return queue.get()
+
+        self.thread = Thread(target=read)
+        self.thread.start()
+        return iter(get, None)
+
+
+def test_a_thread_draws_its_shuffle_from_the_generator_as_the_epoch_found_it(tmp_path, monkeypatch):
+    def make_tape(*parts):
+        """The job has opened the loader, and the thread is quicker than its first read."""
+        wrapped.may_read.set(), wrapped.thread.join()
+        return Tape(*parts)
+
+    monkeypatch.setattr(reader, "Tape", make_tape)
+    options = {"num_workers": 1, "persistent_workers": True, "collate_fn": partial(array, "i")}
+    runs = []
+    for given in {"saved_after": 6}, {"resume": tmp_path}:
+        wrapped = Eager(DataLoader(range(16), 4, True, **options))
+        runs.append(drawn(wrapped, tmp_path, **given))
+    assert runs[0][6:] == runs[1]
 
 
 def test_so_do_they_in_a_process_that_goes_back():

@@ -1,5 +1,6 @@
 """A twinned run is a summed one to the bit, whatever the script does in its passes."""
 
+import itertools
 import os
 import random
 import signal
@@ -26,7 +27,8 @@ from tests.pytorch.test_mirroring import Counting, Lazy, Remembering, Taught, la
 from tests.pytorch.toys import classifier, points, weights
 
 SUMS, TWINS = (32, 2), (32, 2, "twin")
-UNKNOWN = random.Random(0)
+# No search finds it, as it is no generator.
+UNKNOWN = itertools.count(1)
 
 
 class Script:
@@ -176,7 +178,7 @@ class DrawsUnknownInProcesses(Script):
 
     def make_loader(self):
         def collate(samples):
-            return *default_collate(samples), UNKNOWN.random()
+            return *default_collate(samples), 1 / next(UNKNOWN)
 
         options = {"multiprocessing_context": "fork", "persistent_workers": self.lasts}
         return points(self.rows, shuffle=True, collate_fn=collate, num_workers=2, **options)

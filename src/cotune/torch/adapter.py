@@ -71,6 +71,7 @@ class TrainerAdapter(Job[Any]):
         unshared = self.workers > 1 and getattr(self.model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
         self.data.compares_streams, self.reader = True, self.data.reader
+        self.data.finds.named += own.values()
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
     def while_running(self) -> AbstractContextManager[None]:

@@ -42,6 +42,7 @@ class StepBoundary:
     def __init__(self, learner: Learner[Any]) -> None:
         self._learner, state = learner, learner.state
         self.late_work = late = late_work.LateWork(learner.batches.drawn, "step" in state.keeps)
+        learner.batches.finds.is_waived = "generators" in state.keeps
         state.own[late_work.NAME], state.of_all[late_work.NAME] = late, late.of_all
         state.revise_data = lambda data: learner.batches.with_draws(data, late.drawn)
         # What the script may yet do for a step, or empty. Only a trainer knows what it has left.

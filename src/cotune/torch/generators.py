@@ -1,13 +1,14 @@
 """The random generators that a script draws from, and their states as bytes."""
 
 import ctypes
+import math
 import random
 from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from operator import methodcaller
 from types import ModuleType
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, cast
 
 import msgspec
 import numpy as np
@@ -25,6 +26,8 @@ States: TypeAlias = dict[str, bytes]
 
 Generator: TypeAlias = torch.Generator | random.Random | np.random.RandomState | np.random.Generator
 
+# A sequence of seeds counts the generators that it has spawned.
+_KINDS = Generator | np.random.SeedSequence
 _GLOBALS = 3
 # Enough for a transform in a list, in a dataset, in a few wrappers.
 DEEPEST = 8
@@ -46,21 +49,32 @@ class Generators:
             "numpy": np.random,
             "torch": torch.default_generator,
         }
+        self._readers = {name: reader_of(it) for name, it in self._all.items()}
         self.add(parts)
 
-    def add(self, parts: Mapping[str, object]) -> None:
-        """Each is kept once. One that is found where another was takes its place."""
-        for path, part in parts.items():
-            has_state = isinstance(part, Generator) and not isinstance(part, random.SystemRandom)
-            if has_state and (
-                path in self._all or all(part is not it for it in self._all.values())
-            ):
-                self._all[path] = part
+    def add(self, parts: Mapping[str, object], room: float = math.inf) -> None:
+        """Each is kept once. One that is found where another was takes its place.
+
+        No further one is added once their states take up the `room`, in bytes.
+        """
+        found = {path: it for path, it in parts.items() if _has_state(it)}
+        held, readers = (
+            {path: found.get(path, it) for path, it in self._all.items()},
+            {**self._readers},
+        )
+        known = {*map(id, held.values())}
+        for path, part in found.items():
+            if path in held or (id(part) not in known and room > 0):
+                held[path], readers[path] = part, reader_of(part)
+                known.add(id(part))
+                room -= len(readers[path]()) if room < math.inf else 0
+        self._readers, self._all = readers, held  # A save may be reading them on another thread.
 
     def of_torch(self) -> "Generators":
         """Only those whose states are quick to read."""
         some = Generators({})
         some._all = {name: it for name, it in self._all.items() if isinstance(it, torch.Generator)}
+        some._readers = self._readers
         return some
 
     def seeding(self, seed: int, without: tuple[str, ...] = ()) -> "Seeding":
@@ -70,17 +84,21 @@ class Generators:
     def names(self) -> KeysView[str]:
         return self._all.keys()
 
+    @property
+    def held(self) -> Mapping[str, Any]:
+        return self._all
+
     def name_of(self, generator: object) -> str | None:
         return next((name for name, it in self._all.items() if it is generator), None)
 
     def capture(self, names: Iterable[str] | None = None) -> States:
-        return {name: _read(self._all[name]) for name in (self._all if names is None else names)}
+        return {name: self._readers[name]() for name in (self._all if names is None else names)}
 
     def restore(self, states: States) -> None:
         if not states.keys() <= self._all.keys():
             states = self._by_own_names(states)
         for name, state in states.items():
-            _set_state(self._all[name], state)
+            set_state(self._all[name], state)
 
     def _by_own_names(self, states: States) -> States:
         """A module's generators go by its number, which each wrapper of `torch.compile` shifts."""
@@ -95,7 +113,7 @@ class Generators:
         """Afterwards all are as they were."""
         before = self.capture()
         for generator in self._all.values():
-            _seed(generator, seed)
+            reseed(generator, seed)
         try:
             yield
         finally:
@@ -108,15 +126,18 @@ class Generators:
     def branches(self, states: States, label: int) -> States:
         """For each state another, whose numbers have nothing to do with its own."""
         known = self._by_own_names(states).items()
-        return {name: _from_seed(self._all[name], mix(state, label)) for name, state in known}
+        return {name: _branch(self._all[name], state, label) for name, state in known}
 
 
-def _from_seed(generator: Any, seed: int) -> bytes:
-    undo = _undoing(generator)
-    _seed(generator, seed)
-    state = _read(generator)
+def _branch(generator: Any, state: bytes, label: int) -> bytes:
+    undo, seed = _undoing(generator), mix(state, label)
+    reseed(generator, seed)
+    branch = _read(generator)
     undo()
-    return state
+    if isinstance(generator, np.random.Generator):  # Its children are to be new too.
+        seeds = {"entropy": seed, "n_children_spawned": 1}
+        return encode_state(msgspec.json.decode(branch) | {"seeds": seeds})
+    return branch
 
 
 class Seeding:
@@ -129,7 +150,7 @@ class Seeding:
         self._before = [*map(_undoing, generators)]
         states: list[object] = [*(map(_read, generators) if generators[_GLOBALS:] else generators)]
         for state, generator in zip(states, generators, strict=True):
-            _seed(generator, (seed + states.index(state)) % 2**32)
+            reseed(generator, (seed + states.index(state)) % 2**32)
 
     def end(self) -> None:
         for undo in self._before:
@@ -140,7 +161,9 @@ def _undoing(generator: Any) -> Callable[[], object]:
     if isinstance(generator, torch.Generator):
         return partial(generator.set_state, generator.get_state())
     if isinstance(generator, np.random.Generator):
-        return partial(setattr, generator.bit_generator, "state", generator.bit_generator.state)
+        return partial(_set_bits, generator, _bits_of(generator))
+    if isinstance(generator, np.random.SeedSequence):
+        return partial(_set_sequence, generator, generator.state)
     if hasattr(generator, "getstate"):
         return partial(generator.setstate, generator.getstate())
     return partial(generator.set_state, _decoded(_read(generator)))
@@ -182,6 +205,27 @@ def held_by(part: object) -> list[tuple[object, object]]:
     return list(getattr(part, "__dict__", {}).items())
 
 
+def _has_state(part: object) -> bool:
+    return isinstance(part, _KINDS) and not isinstance(part, random.SystemRandom)
+
+
+def is_own_generator(part: object) -> bool:
+    """It has a state that can be saved, and is none of the global generators."""
+    kind = type(part)
+    if not issubclass(kind, _KINDS) or id(part) in _BEHIND_GLOBALS:
+        return False
+    if issubclass(kind, random.Random):
+        return kind.getstate is random.Random.getstate
+    return not isinstance(part, torch.Generator) or part.device.type == "cpu"
+
+
+def reader_of(generator: Any) -> Callable[[], bytes]:
+    """Gives its state, and is quick while that stays the same."""
+    if memory := _MEMORIES.get(type(generator)):
+        return partial(_Twister(memory, generator), generator)
+    return partial(_read, generator)
+
+
 def _read(generator: Any) -> bytes:
     return _READERS.get(id(generator), state_of)(generator)
 
@@ -190,20 +234,41 @@ def state_of(generator: Any) -> bytes:
     if isinstance(generator, torch.Generator):
         return to_bytes(generator.get_state())
     if isinstance(generator, np.random.Generator):
-        return encode_state(generator.bit_generator.state)
+        return encode_state(_bits_of(generator))
+    if isinstance(generator, np.random.SeedSequence):
+        return encode_state(dict(generator.state))
     if hasattr(generator, "getstate"):
         return encode_state(generator.getstate())
     return encode_state(generator.get_state(legacy=False))
 
 
+def _bits_of(generator: np.random.Generator) -> dict[str, Any]:
+    """With the sequence that its children come from, once it has spawned any."""
+    state, seeds = dict(generator.bit_generator.state), generator.bit_generator.seed_seq
+    has_spawned = isinstance(seeds, np.random.SeedSequence) and seeds.n_children_spawned
+    return state | {"seeds": cast(Any, seeds).state} if has_spawned else state
+
+
+def _set_bits(generator: np.random.Generator, state: dict[str, Any]) -> None:
+    bits, seeds = generator.bit_generator, generator.bit_generator.seed_seq
+    bits.state = {name: it for name, it in state.items() if name != "seeds"}
+    if isinstance(seeds, np.random.SeedSequence) and ("seeds" in state or seeds.n_children_spawned):
+        _set_sequence(seeds, state.get("seeds") or {**seeds.state, "n_children_spawned": 0})
+
+
+def _set_sequence(seeds: np.random.SeedSequence, state: Mapping[str, Any]) -> None:
+    """Its fields are read-only."""
+    np.random.SeedSequence.__init__(seeds, **state)
+
+
 def encode_state(state: Any) -> bytes:
     if isinstance(state, dict):  # JSON, for integers of 128 bits.
-        return msgspec.json.encode(state, enc_hook=np.ndarray.tolist)
+        return msgspec.json.encode(state, enc_hook=methodcaller("tolist"))
     return to_bytes(state) if isinstance(state, Tensor) else msgspec.msgpack.encode(state)
 
 
 class _Twister:
-    """Reads a global generator only if its objects' memory has changed, which is ten times quicker.
+    """Reads a generator only if its objects' memory has changed, which is ten times quicker.
 
     It is used only if that shows every kind of draw from another of its type.
     """
@@ -211,7 +276,7 @@ class _Twister:
     def __init__(self, memory: Callable[[Any], bytes], generator: object) -> None:
         self._memory, self._generator, self._known = memory, generator, (b"", b"")
 
-    def __call__(self, module: ModuleType) -> bytes:
+    def __call__(self, module: object) -> bytes:
         if not (now := self._memory(self._generator)) or now != self._known[0]:
             self._known = now, state_of(module)
         return self._known[1]
@@ -253,13 +318,18 @@ def _readers() -> Iterator[tuple[int, _Twister]]:
 
 
 _READERS = dict(_readers())
+_MEMORIES = {type(it._generator): it._memory for it in _READERS.values()}
+_BEHIND_GLOBALS = {id(getattr(it.random, "__self__", None)) for it in (random, np.random)}
+_BEHIND_GLOBALS.add(id(torch.default_generator))
 
 
-def _set_state(generator: Any, state: bytes) -> None:
+def set_state(generator: Any, state: bytes) -> None:
     if isinstance(generator, torch.Generator):
         generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
     elif isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = msgspec.json.decode(state)
+        _set_bits(generator, msgspec.json.decode(state))
+    elif isinstance(generator, np.random.SeedSequence):
+        _set_sequence(generator, msgspec.json.decode(state))
     elif hasattr(generator, "setstate"):
         version, words, spare_normal = msgspec.msgpack.decode(state)
         generator.setstate((version, tuple(words), spare_normal))
@@ -281,10 +351,12 @@ def _use_bits(module: Any, kind: str) -> None:
     module.set_bit_generator(_displaced.get(kind) or kinds[kind]())
 
 
-def _seed(generator: Any, seed: int) -> None:
+def reseed(generator: Any, seed: int) -> None:
     if isinstance(generator, torch.Generator):
         generator.manual_seed(seed)
     elif isinstance(generator, np.random.Generator):
         generator.bit_generator.state = type(generator.bit_generator)(seed).state
+    elif isinstance(generator, np.random.SeedSequence):
+        _set_sequence(generator, {"entropy": seed})
     else:
         generator.seed(seed)

@@ -16,7 +16,8 @@ import msgspec
 from torch.utils.data import DataLoader, _DatasetKind, get_worker_info
 from torch.utils.data._utils.worker import _ResumeIteration
 
-from cotune.torch.generators import Generators, States, parts_of
+from cotune.torch.generators import Generators, States
+from cotune.torch.search import late_in, search_in_process
 
 
 class Evaluations:
@@ -150,10 +151,11 @@ def _answer(states: States, seed: int | None) -> _Answer:
     assert info is not None
     frames = (frame for frame, _ in traceback.walk_stack(None))
     collate = next(it.f_locals["collate_fn"] for it in frames if "collate_fn" in it.f_locals)
-    generators = Generators(parts_of((info.dataset, collate), "process"))
+    generators, search = search_in_process(info.dataset, collate, info.num_workers)
+    search.make(late_in(states))
     generators.restore(states)
     _skip_one_opening()
-    return _Answer(seed, info.id, generators.capture())
+    return _Answer(seed, info.id, generators.capture() | search.packed(takes_all=True))
 
 
 def _skip_one_opening() -> None:

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from copy import deepcopy
+from itertools import islice
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 import msgspec
@@ -11,13 +12,16 @@ import msgspec
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.dealing import Deal
+from cotune.torch.finds import Finds, Found
 from cotune.torch.generators import Generators, Seeding, States, helpers_of, mix, parts_of
 from cotune.torch.likeness import Comparison, Likeness
+from cotune.torch.search import ROOM_BYTES, Walk
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
 
 RESPLIT = "Give the data a method resplit_state(states), which returns this rank's new state"
+_decode_draws = msgspec.msgpack.Decoder(tuple[Likeness, Found]).decode
 
 
 class Worker(NamedTuple):
@@ -30,14 +34,20 @@ class Worker(NamedTuple):
     holders: Sequence[object] = ()
     named: Sequence[object] = ()
 
-    def generators(self, parts: Mapping[str, object]) -> Generators:
-        """Seeds them, if the script has asked for that."""
+    def generators(
+        self, parts: Mapping[str, object], watched: Mapping[str, object]
+    ) -> tuple[Generators, Finds]:
+        """Seeds them, if the script has asked for that. The `watched` parts may make more."""
         generators = Generators(parts)
-        for number, holder in enumerate(self.holders):
-            generators.add(helpers_of(holder, f"other {number}"))
+        holders = {f"other {number}": it for number, it in enumerate(self.holders)}
+        for name, holder in holders.items():
+            generators.add(helpers_of(holder, name))
+        # Checkpoints know those by these names, so a wider search comes second.
+        generators.add(Walk(dict(islice(parts.items(), 1))).generators, ROOM_BYTES)
+        finds = Finds(generators, {**watched, **holders}, self.named)
         if self.seed is not None:
             generators.restore(Generators({}).from_seed(self.seed % 2**32))
-        return generators
+        return generators, finds
 
 
 class Source(ABC, Generic[Batch]):
@@ -62,6 +72,7 @@ class Source(ABC, Generic[Batch]):
     deal: Deal
     _rank: int
     _generators: Generators
+    finds: Finds
     comparison: Comparison
     # How the names of those begin that draw the order.
     _of_order: tuple[str, ...] = ()
@@ -217,6 +228,7 @@ class Source(ABC, Generic[Batch]):
 
     def start(self, epochs: int | None, evenly: bool) -> None:
         """Refuses data that could not be resumed over so many epochs, or be shared `evenly`."""
+        self.finds.start()
         self.comparison.start()
 
     def close(self) -> None:
@@ -296,7 +308,7 @@ class OwnData(Source[None]):
                 "Resumable(loader), or a reader of your own with state_dict and load_state_dict"
             )
         self._reader, self._place, self.workers = reader, [*worker[:2]], worker.workers
-        self._generators = worker.generators(parts_of(reader, "data"))
+        self._generators, self.finds = worker.generators(parts_of(reader, "data"), {})
         self._rank, self.comparison = worker.rank, Comparison(self._generators, worker.workers)
         # What a checkpoint gave waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
@@ -305,7 +317,7 @@ class OwnData(Source[None]):
     def seek(self, epoch: int, position: int) -> int:
         self.drawing_on(epoch, position)
         if self.keeps_marks and not self._mark:
-            self._mark = self.state_dict()
+            self._mark = self._present(may_wait=True)
         return position
 
     @property
@@ -317,6 +329,7 @@ class OwnData(Source[None]):
 
     def step_done(self) -> None:
         self._mark = None
+        self.finds.search.refresh(may_wait=True)
 
     def rewind(self) -> None:
         self._loaded = self._loaded or self._mark
@@ -325,11 +338,15 @@ class OwnData(Source[None]):
         return {name: part for name, part in named.items() if part is not self._reader}
 
     def state_dict(self) -> Mapping[str, Any]:
-        if held := self._loaded or self._mark:
-            return held
+        return self._loaded or self._mark or self._present(may_wait=False)
+
+    def _present(self, may_wait: bool) -> Mapping[str, Any]:
+        self.finds.search.refresh(may_wait=may_wait)
         reader = None if self._reader is None else deepcopy(self._reader.state_dict())
         state = {"place": self._place, "generators": self._generators.capture(), "reader": reader}
-        return state | {"likeness": msgspec.msgpack.encode(self.comparison.likeness)}
+        return state | {
+            "draws": msgspec.msgpack.encode((self.comparison.likeness, self.finds.saved()))
+        }
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         if state and (state["reader"] is None) != (self._reader is None):
@@ -355,18 +372,25 @@ class OwnData(Source[None]):
 
     def drawing_on(self, epoch: int, position: int) -> AbstractContextManager[None]:
         if saved := self._loaded:
-            self._loaded = self._mark = None
-            self._take_up(saved, position)
+            is_redone, self._loaded, self._mark = saved is self._mark, None, None
+            self._take_up(saved, position, is_redone)
         return nullcontext()
 
-    def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
-        states, packed = saved["generators"], saved.get("likeness")
-        likeness = msgspec.msgpack.decode(packed, type=Likeness) if packed else Likeness()
+    def _take_up(self, saved: Mapping[str, Any], position: int, is_redone: bool) -> None:
+        states, packed, finds = saved["generators"], saved.get("draws"), self.finds
+        likeness, found = _decode_draws(packed) if packed else (Likeness(), Found())
+        label = mix(self._place, position)
+        finds.search.make(found.late)
+        finds.search.renew(unmade := finds.search.unmade(found.late), label)
         if saved["place"][0] != self._place[0]:  # A new rank must not draw another's batches.
             starts = self.comparison.likeness.starts
             alike = (n for n in likeness.verdicts if likeness.is_alike(n, starts, False))
             shared = {name: states[name] for name in alike if name in states}
-            states = self._generators.branches(states, mix(self._place, position)) | shared
+            states = self._generators.branches(states, label) | shared
+            finds.strays.borrow(found.strays, label)
+        elif not is_redone:
+            finds.require_whole(unmade, [found.strays])
+            finds.strays.restore(found.strays)
         self.comparison.take_verdicts(likeness)
         # A state that the reader has split anew outranks the generators that it held before.
         if is_resplit := saved["place"][1] != self.workers:

@@ -74,6 +74,10 @@ def is_stock(loader: object) -> bool:
     return isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
 
 
+def is_indexed(loader: Any) -> bool:
+    return is_stock(loader) and not isinstance(loader.dataset, IterableDataset)
+
+
 def batch_size(loader: object) -> int | None:
     batch_sampler = getattr(loader, "batch_sampler", None)
     if batch_sampler is not None:

@@ -27,6 +27,7 @@ from cotune.torch.data.tape import Tape
 from cotune.torch.generators import States, mix, parts_of
 from cotune.torch.likeness import Comparison
 from cotune.torch.source import Batch, Part, Source, Worker
+from cotune.torch.strays import LOST
 
 
 class _Opening(NamedTuple):
@@ -67,13 +68,19 @@ class Batches(Source[Batch]):
         self._layout = Layout(rank, workers, self.batch_size)
 
         parts = parts_of(loader, "loader")
-        self._generators = Worker(rank, workers, seed, [*others]).generators(parts)
+        # What a sampler or a stream makes, it makes again as its epoch is replayed.
+        names = ("dataset", "collate_fn") if anatomy.is_indexed(loader) else ()
+        watched = {f"loader.{name}": getattr(loader, name) for name in names}
+        worker = Worker(rank, workers, seed, [*others], named := [*named])
+        self._generators, self.finds = worker.generators(parts, watched)
         self.generators = self._generators
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
         self.comparison = Comparison(self._generators, workers)
 
         self.reader = reader = Reader(loader, self._generators, data_order, named)
         self._indexed, self._loading = reader.is_indexed, reader.loading
+        if self._loading:
+            self._loading.finds, self._loading.origins = self.finds, self._origins
 
         self._splitter = anatomy.splitter(parts)
         is_split = self._splitter is not None or not self._indexed
@@ -279,6 +286,7 @@ class Batches(Source[Batch]):
     def step_done(self) -> None:
         self._mark = self._opening = self._resized = None
         self._earliest, self._has_stepped = self._earliest + 1, True
+        self.finds.search.refresh(may_wait=True)
         if self.reader.stateful:
             self.reader.stateful.keep_last(2 * self.workers if self._dealt else 1)
 
@@ -291,19 +299,22 @@ class Batches(Source[Batch]):
         return {"bookmark": self.bookmark().freeze()()}
 
     def seek(self, epoch: int, position: int) -> int:
-        saved = None
+        saved, is_redone, is_backup = None, self._loaded_is_own, False
+        self.finds.search.refresh(may_wait=self._loaded is None)
         if self._stands:
             self._renew_fingerprint(epoch, position)
         elif self._loaded is not None and self._can_go_on(epoch, position):
             self._go_on(position)
         elif self._loaded is not None:
-            packed = self._caught_up(self._loaded, position)
+            packed, is_backup = self._caught_up(self._loaded, position), "later" in self._loaded
             self._mark = (lambda: packed) if self.keeps_marks and packed else None
             saved = Bookmark.unpack(packed) if packed else None
             resized = self._resized = self._loaded if "anew" in self._loaded else None
             if saved and resized:
                 saved.draws, saved.cursors, saved.set_by_script, position = None, {}, b"", 0
-            position = self._take_up(saved, epoch, position)
+            has_run, position = self._epoch is not None, self._take_up(saved, epoch, position)
+            if saved and not (is_redone or position):
+                self._take_strays(saved, epoch, position, has_run, is_backup)
             if resized and resized["anew"] and self.reader.stateful:
                 self.reader.stateful.start = 0, Cursor(resized["anew"], {})
         before = None
@@ -315,15 +326,54 @@ class Batches(Source[Batch]):
         if self._deal_is_stale:
             before = None
             self._deal_from(position)
+        if saved and not is_redone:
+            if position:  # Only now, as the epoch's replay may have drawn from them.
+                self._take_strays(saved, epoch, position, has_run, is_backup)
+            self._take_late(saved, epoch, position, is_backup)
         if self._opening is None:
             self._begin_step(position, before)
         return position
+
+    def _take_strays(
+        self, mark: Bookmark, epoch: int, position: int, has_run: bool, is_backup: bool
+    ) -> None:
+        strays, saved, label = (
+            self.finds.strays,
+            mark.found.strays,
+            mix(self._rank, epoch, position),
+        )
+        if is_backup:
+            strays.borrow(saved, label)
+        elif mark.layout.rank == self._rank:
+            strays.restore(saved)
+        elif has_run:
+            strays.share(saved)
+        else:
+            strays.borrow(saved, label)
+
+    def _take_late(self, mark: Bookmark, epoch: int, position: int, is_backup: bool) -> None:
+        """The generators that the script makes only as it goes."""
+        search, late, loader = self.finds.search, mark.found.late, self._loader
+        is_own = mark.layout.rank == self._rank and not is_backup
+        search.refresh()
+        search.renew(unmade := search.unmade(late), mix(self._rank, epoch, position))
+        if unmade and self._indexed and not loader.num_workers and self.more:
+            take_back, states = search.rehearsal(late), self.reader.parts.capture()
+            loader.collate_fn(
+                fetch(loader.dataset, self._ahead[0], loader.batch_sampler is not None)
+            )
+            take_back()
+            self.reader.parts.restore(states)
+        if is_own:
+            self._generators.restore({it: mark.generators[it] for it in unmade})
+            saved = mark.found.strays, *mark.processes.states.values()
+            self.finds.require_whole(search.unmade(late), saved)
 
     def close(self) -> None:
         """Ends the loader's processes. Each would stall the garbage collector for seconds."""
         self._mine = self._batches = iter(())
         if self._loading:
-            self._loading.restart(self._loading.processes)
+            self._loading.close()
 
     def offer(self) -> States:
         """Dealt batches need one order, though the ranks' generators may differ."""
@@ -370,6 +420,8 @@ class Batches(Source[Batch]):
     def freeze(self) -> Callable[[], Mapping[str, Any]]:
         if held := self._loaded or self._resized:
             return lambda: held
+        if not self._mark:
+            self.finds.search.refresh()
         packed = self._mark or self.bookmark().freeze()
         return lambda: {"bookmark": packed()}
 
@@ -382,6 +434,7 @@ class Batches(Source[Batch]):
             self._next_opening,
             self._loading.processes if self._loading else Processes(),
             likeness=self.comparison.likeness,
+            found=self.finds.saved(),
             **self.reader.saved(self._draws),
         )
 
@@ -437,11 +490,18 @@ class Batches(Source[Batch]):
             return
         mark = Bookmark.unpack(packed)
         is_own = mark.layout.rank == self._rank
+        self.finds.search.make(mark.found.late)
         self._generators.restore(mark.generators if is_own else {})
         if not position:
             self._come_to(epoch, mark)
+        put_strays_back, keeps_strays = self.finds.strays.keeping(), LOST not in mark.found.strays
+        self.finds.strays.restore(mark.found.strays if is_own else {})
         yield
-        mark.generators |= self._generators.capture() if is_own else {}
+        self.finds.search.refresh()
+        if is_own:
+            mark.generators |= self._generators.capture()
+            mark.found.strays |= self.finds.strays.capture() if keeps_strays else {}
+        put_strays_back()  # A stream that is read again must find them as they were.
         if not position:
             now = self.bookmark()
             mark.states, mark.set_by_script = now.states, now.set_by_script
@@ -454,6 +514,9 @@ class Batches(Source[Batch]):
         if not (packed and (later := loaded.get("later")) and later["bookmark"]):
             return packed
         mark, theirs = Bookmark.unpack(packed), Bookmark.unpack(later["bookmark"])
+        self.finds.search.make(theirs.found.late)
+        held = self._generators.capture(theirs.found.late.keys() & self._generators.names)
+        mark.generators, mark.found = held | mark.generators, theirs.found
         mark.catch_up(theirs, self._generators, loaded["step"], opens=not position)
         if self._indexed:  # A stream's processes come to where they were as it is read again.
             mark.processes = self._borrow_processes(theirs, mix(self._rank, loaded["step"]), False)
@@ -508,6 +571,7 @@ class Batches(Source[Batch]):
             if (mark := Bookmark.unpack(packed)).layout.rank != self._rank:
                 # It has missed steps, which moved on the generators that all ranks hold alike.
                 self._generators.restore(self._alike_in(mark))
+                self.finds.strays.share(mark.found.strays)
 
     def _begin_step(self, position: int, before: Bookmark | None) -> None:
         """`before` is given if nothing has been drawn since."""
@@ -529,6 +593,7 @@ class Batches(Source[Batch]):
         if mark is None:
             return self._take_up_format_1(epoch, position)
         apart = set()
+        self.finds.search.make(mark.found.late)
         if mark.layout.rank != self._rank:
             label = mix(self._rank, epoch, position)
             mark.processes = self._borrow_processes(mark, label, position > 0)
@@ -540,6 +605,8 @@ class Batches(Source[Batch]):
             assert mark.draws
             self._refit = self._split.refit(mark.layout, self._layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
+        if self._loading:
+            self._loading.origins = self._origins
         self.comparison.take_verdicts(mark.likeness)
         self._generators.restore(mark.generators)
         return position
@@ -638,7 +705,9 @@ class Batches(Source[Batch]):
         row, first = next(hands, ((), []))
         if self._indexed:
             if self._guessed and self._data_digest is None:
+                put_strays_back = self.finds.strays.keeping()
                 self._data_digest = digest_dataset(self._loader, first, self._generators)
+                put_strays_back()
             # A sampler's own generator, if the script seeds it by rank, is meant to differ.
             own = [origin for name, origin in self._origins.items() if name.startswith(OF_SAMPLERS)]
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)

@@ -14,6 +14,7 @@ from cotune.torch.data.contract import Numbers
 from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
 from cotune.torch.data.stateful import Cursor, PartStates
+from cotune.torch.finds import Found
 from cotune.torch.generators import Generators, States, mix
 from cotune.torch.likeness import Likeness
 
@@ -55,6 +56,7 @@ class Bookmark(msgspec.Struct):
     told: list[Any] = []
     has_lost_told: bool = False
     likeness: Likeness = msgspec.field(default_factory=Likeness)
+    found: Found = msgspec.field(default_factory=Found)
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""
@@ -79,11 +81,12 @@ class Bookmark(msgspec.Struct):
 
         Those that are `alike` on both ranks stay so, and the others get new numbers.
         """
-        known = self.generators.keys() & {*origins, *self.origins}
+        held = {*origins, *(self.found.late.keys() & generators.names)}
+        known = self.generators.keys() & {*held, *self.origins}
         apart = known.difference(alike)
         # Those that `set_epoch` made, it will make again for this rank.
-        self.generators = {name: it for name, it in self.generators.items() if name in origins}
-        own = {name: self.generators[name] for name in apart & origins.keys()}
+        self.generators = {name: it for name, it in self.generators.items() if name in held}
+        own = {name: self.generators[name] for name in apart & held}
         self.generators |= generators.branches(own, label)
         self.origins = origins
         return apart

@@ -1,7 +1,7 @@
 """Runs a copy of the script's DataLoader, whose processes draw on after a restart as they would."""
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, suppress
 from copy import copy
 from dataclasses import dataclass
@@ -9,15 +9,18 @@ from functools import partial
 from itertools import chain, islice
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
-from typing import Any, ClassVar, TypeAlias
+from typing import Any, ClassVar, TypeAlias, cast
 
 import msgspec
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 from torch.utils.data._utils import worker
 
-from cotune.torch.generators import Generators, Seeding, States, mix, parts_of
+from cotune.torch import strays
+from cotune.torch.finds import Finds
+from cotune.torch.generators import Generators, Seeding, States, mix
 from cotune.torch.likeness import hashes
+from cotune.torch.search import LATE, ROOM_BYTES, late_in, refuse_unmade, search_in_process
 from cotune.torch.tensors.memory import raw
 from cotune.torch.tools import swapped
 
@@ -110,6 +113,10 @@ class Loading:
         # In a twin: the worker's iterator, which must never try to end the worker's processes.
         self._inherited: object = None
         self._generators = Generators({})
+        # Of the script's process, whose other generators a forked one may draw from too.
+        self.finds: Finds | None = None
+        self.origins: dict[str, int] = {}
+        self._has_loaded = False
 
     @property
     def seeder(self) -> torch.Generator:
@@ -117,6 +124,12 @@ class Loading:
 
     def restart(self, processes: Processes) -> None:
         self.processes, self._loader, self._first = processes, None, {}
+
+    def close(self) -> None:
+        """An epoch that is open may still hold a stream's processes."""
+        if self._loader is not None and (lasting := self._loader._iterator) is not None:
+            cast(Any, lasting)._shutdown_workers()
+        self.restart(self.processes)
 
     def states(self) -> States:
         """Of its processes' generators, and whose turn it is."""
@@ -144,7 +157,9 @@ class Loading:
         if loader.worker_init_fn:
             with self._as_process(0):
                 loader.worker_init_fn(0)
-        self._generators.add(parts_of((loader.dataset, loader.collate_fn), "process"))
+        self._generators, _ = search_in_process(
+            loader.dataset, loader.collate_fn, loader.num_workers
+        )
 
     def _as_process(self, number: int) -> AbstractContextManager[None]:
         count, dataset = self._user_loader.num_workers, self._user_loader.dataset
@@ -227,7 +242,7 @@ class Loading:
             self._first[process] = first
         if at_opening:
             self.processes.at_opening[process] = at_opening
-        self.processes.turn = process + 1
+        self.processes.turn, self._has_loaded = process + 1, True
         return batch
 
     def _copy(self, order: dict[str, Any], decoys: int, first: list[Any]) -> DataLoader[Any]:
@@ -238,6 +253,9 @@ class Loading:
         hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
         hooks.lasts, hooks.loan = loader.persistent_workers, processes.loan
+        if self.finds and loader.num_workers:
+            hooks.inherited = self.finds.inherited(self.origins)
+            hooks.may_refuse = not (self._has_loaded or self.finds.is_waived)
         if streams:
             self._ends, hooks.ends = Pipe(duplex=False)
             self._open_end = hooks.ends  # Or else the pipe would end with these processes.
@@ -304,6 +322,13 @@ class _InProcess:
     lasts: bool = False
     ends: Connection | None = None
     loan: Loan | None = None
+    # None unless the process is a fork.
+    inherited: dict[str, list[Any]] | None = None
+    # It is a relaunch's, and not one that goes on after a fault.
+    may_refuse: bool = False
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"inherited": None}
 
     def start(self, process: int) -> None:
         if self.user_start:
@@ -311,26 +336,56 @@ class _InProcess:
         info = get_worker_info()
         assert info is not None
         self._process, self._dataset, self._batches = process, info.dataset, 0
-        self._generators, saved = Generators({}), self.states.get(process, {})
         self._seeding: Seeding | None = None
         _InProcess.running = self
-        self._find_generators()
-        self._origins = hashes(self._generators.capture())
-        loan = None if saved else self.loan
-        if self.first and (loan or saved.keys() - {_COUNTS, *self._generators.names}):
-            self.make_batch(fetch(info.dataset, self.first[0], self.is_batched))  # It makes them.
-            self._find_generators()
-        if loan:
-            is_stream = isinstance(info.dataset, IterableDataset)
-            saved = loan.states_for(process, self._generators, self._origins, is_stream)
+        self._find_generators(info.num_workers)
+        saved = self._take_up(self.states.get(process, {}))
         self._after_decoy = self._generators.capture() | saved
         self._generators.restore(self._after_decoy)
+        self._undo_decoy = self._rehearsal(()) if process < self.decoys else None
         self._at_opening: States | None = None
         self._first_counts = _counts(info.dataset)
         for name, count in msgspec.json.decode(saved.get(_COUNTS, b"{}")).items():
             setattr(info.dataset, name, count)
         if self.lasts and isinstance(info.dataset, IterableDataset):
             self._watch_openings()
+
+    def _find_generators(self, processes: int) -> None:
+        self._generators, self._search = search_in_process(
+            self._dataset, self.user_collate, processes
+        )
+        self._origins = hashes(self._generators.capture())
+        known, room = self._generators.held.values(), ROOM_BYTES // processes
+        if self.inherited is None:
+            self._strays = strays.Strays.find(known, room)
+        else:
+            self._strays = strays.Strays.among(self.inherited, known, room)
+
+    def _take_up(self, saved: States) -> States:
+        """Makes the generators that it had, and returns their states."""
+        loan, process, search = None if saved else self.loan, self._process, self._search
+        theirs = loan.states.get(process, {}) if loan else saved
+        search.make(late := late_in(theirs))
+        names = {it for it in theirs.keys() - {_COUNTS, LATE} if not it.startswith(strays.PREFIX)}
+        # A dataset may also make or seed its generators as it loads a process's first batch.
+        if self.first and (loan or names - Generators({}).names):
+            take_back = self._rehearsal(None if loan else names)
+            self.make_batch(fetch(self._dataset, self.first[0], self.is_batched))
+            take_back()
+        if (unmade := search.unmade(late)) and self.may_refuse and not loan:
+            raise refuse_unmade(min(unmade))
+        search.renew(unmade, mix(theirs, loan and loan.label))
+        if not loan:
+            self._strays.restore(saved)
+            return saved
+        if any(it.startswith(strays.PREFIX) for states in loan.states.values() for it in states):
+            self._strays.renew(self._strays.named, mix(loan.label, process))
+        is_stream = isinstance(self._dataset, IterableDataset)
+        return loan.states_for(process, self._generators, self._origins, is_stream)
+
+    def _rehearsal(self, wanted: Collection[str] | None) -> Callable[[], object]:
+        take_back, put_back = self._search.rehearsal(wanted), self._strays.keeping()
+        return lambda: [undo() for undo in (take_back, put_back)]
 
     def _watch_openings(self) -> None:
         """A stream may count, or draw, after its last batch. Only this process's class changes."""
@@ -353,7 +408,7 @@ class _InProcess:
         kind.__iter__ = noting
 
     def _states(self) -> States:
-        states = self._generators.capture()
+        states = self._generators.capture() | self._strays.capture() | self._search.packed()
         if self.lasts:
             counts, is_stream = _counts(self._dataset), isinstance(self._dataset, IterableDataset)
             # Any other number may be its rank, or a descriptor that was -1.
@@ -371,17 +426,13 @@ class _InProcess:
         if seeding := self._seeding:
             self._seeding = None
             seeding.end()
-        if self._batches.bit_count() == 1:  # Ever more seldom. Most come with the first sample.
-            self._find_generators()
-        if self._process < self.decoys:
-            self._generators.restore(self._after_decoy)
-            self.decoys = 0
+        if undo := self._undo_decoy:
+            self._undo_decoy = None
+            undo()
+        self._search.refresh(may_wait=True)
         at_opening, self._at_opening = self._at_opening, None
         first = self._after_decoy if self._batches == 1 else None
         return self._process, self._states(), first, at_opening, self._origins, batch
-
-    def _find_generators(self) -> None:
-        self._generators.add(parts_of((self._dataset, self.user_collate), "process"))
 
 
 def _counts(dataset: object) -> dict[str, int]:

@@ -1,6 +1,7 @@
 """An epoch's order: drawn from the script's own generators, in a way that can be replayed."""
 
 from collections.abc import Callable, Iterable, Iterator
+from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -85,7 +86,8 @@ class Order(Iterator[Any]):
     ) -> None:
         # The script's generators that the last read drew from, as it left them.
         self.moved: States = {}
-        self._generators, self._draws, self._checked = generators, draws, checked
+        # One that the script makes or replaces from now on is not the order's to lend.
+        self._generators, self._draws, self._checked = copy(generators), draws, checked
         self._left = dict(draws.opening)
         self._reads = self._digest = 0
         self._ended = False

@@ -1,10 +1,11 @@
 """Opens the loader for an epoch: anew, or again as a checkpoint had it, with a check."""
 
 import math
+import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from copy import deepcopy
-from itertools import chain, product, repeat, starmap
+from itertools import chain, islice, product, repeat, starmap
 from typing import Any
 
 from torch.utils.data import BatchSampler, IterableDataset
@@ -40,7 +41,7 @@ class Reader:
         contract.require_data_order(data_order)
         self._loader, self._generators, self.data_order = loader, generators, data_order
         stock = anatomy.is_stock(loader)
-        self.is_indexed = stock and not isinstance(loader.dataset, IterableDataset)
+        self.is_indexed = anatomy.is_indexed(loader)
         copied = self.is_indexed or (stock and loader.persistent_workers)
         self.loading = Loading(loader) if copied else None
         self._copies = may_reuse_memory(loader)
@@ -250,10 +251,15 @@ class Reader:
     def _batches(self, epoch: int, passed: int) -> Iterator[Loaded]:
         """Of a loader that the job cannot copy."""
         batches = loader = self._loader
+        threads = _threads()
         if self.stateful:
             passed, batches = self.stateful.read(passed)
         counted = counting(loader) if anatomy.is_stock(loader) else zip(repeat(None), batches)
         items = chain(repeat(Loaded(None, None), passed), starmap(self.kept, counted))
+        if _threads() - threads:
+            # A new thread may draw the shuffle at any time before its first batch, and only within
+            # a read are the generators the order's.
+            items = chain([*islice(items, 1)], items)
         saves_itself = self.is_trainers or self.stateful
         return items if saves_itself else self._lasting.noting_end(epoch, items)
 
@@ -347,3 +353,8 @@ class Reader:
         self._tell(epoch, self.told)
         self.parts.restore(states if self.trainer_tells else {})
         self._generators.restore(after)
+
+
+def _threads() -> set[threading.Thread]:
+    """But for those that feed a loader's processes."""
+    return {it for it in threading.enumerate() if it.name != "QueueFeederThread"}
