@@ -1,7 +1,6 @@
 """A script for Accelerate with many habits, each of which runs well on the stock library."""
 
 import os
-import signal
 import sys
 import time
 from copy import deepcopy
@@ -14,6 +13,7 @@ from torch.nn.utils import parametrizations, parametrize
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
 from torch.utils.data import BatchSampler, DataLoader, RandomSampler, Sampler, TensorDataset
 
+from tests.pytorch.killing import signal_and_wait
 from tests.pytorch.toys import classifier, points, weights
 
 ROWS = 44
@@ -85,7 +85,7 @@ def make_loader(habits):
 
 
 def preempt(waits=False):
-    os.kill(os.getpid(), signal.SIGTERM)
+    signal_and_wait()
     time.sleep(600 * waits)
 
 

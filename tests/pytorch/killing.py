@@ -1,5 +1,6 @@
 """Kills a whole launch on a real cluster some steps after a checkpoint, and launches it again."""
 
+import gc
 import math
 import os
 import signal
@@ -12,6 +13,7 @@ from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.torch.engines import preemption
 from cotune.worker.recovery import busy_script
+from cotune.worker.recovery.holdings import Holdings
 from tests.pytorch.launching import Launcher
 
 KILLED_AT = 12
@@ -27,6 +29,14 @@ def be_impatient():
     """In a worker: a signal's save soon does without a busy script."""
     busy_script._REPEATED_SHARE = busy_script._PATIENT_SHARE = 0.02
     busy_script._SAVING_S, preemption._REMIND_S = math.inf, 0.1
+
+
+def signal_and_wait():
+    """Until the lead has heard. A tiny model's next step could else be decided before that."""
+    os.kill(os.getpid(), signal.SIGTERM)
+    workers = [it for it in gc.get_objects() if type(it) is Holdings]
+    while all(it.signals_began_at == -math.inf for it in workers):
+        time.sleep(0.005)
 
 
 def wait_until_saved():

@@ -10,7 +10,7 @@ import torch
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR
 
-from tests.pytorch.killing import killed_and_relaunched, on_cluster
+from tests.pytorch.killing import killed_and_relaunched, on_cluster, signal_and_wait
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, weights
 
@@ -106,7 +106,7 @@ def test_accumulating_by_hand_is_refused(tmp_path):
 
 def preempt_rank_1(step):
     if step == 9 and os.environ["RANK"] == "1":
-        os.kill(os.getpid(), signal.SIGTERM)
+        signal_and_wait()
 
 
 def test_a_signal_to_one_rank_ends_all_and_costs_no_step(issue_ticket, tmp_path, stock):

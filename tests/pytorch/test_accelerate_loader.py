@@ -1,11 +1,13 @@
 """The training loader gives stock's rows and draws, however the script uses it or is resized."""
 
 import signal
+import time
 
 import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset
 
+from cotune.torch.engines.shared_loop import SharedLoop
 from rigs.ports import free_port
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
@@ -107,6 +109,26 @@ def test_it_draws_what_stocks_does(issue_ticket, tmp_path, habits, workers, stop
     epoch, done = stop[0], 6 if stop[1] == "end" else stop[1]
     for ours, theirs in zip(launcher.run(read, habits), stock, strict=True):
         assert ours == {it: theirs[it][done * (it == epoch) :] for it in range(epoch, 3)}
+
+
+def read_with_a_late_thread(*arguments):
+    """The worker's own thread wakes late, as on a busy machine."""
+    begin = SharedLoop._stand_in
+
+    def late(loop):
+        sleep = loop._sleep
+        loop._sleep = lambda timeout: (sleep(timeout), time.sleep(0.03))
+        begin(loop)
+
+    SharedLoop._stand_in = late
+    return read(*arguments)
+
+
+def test_these_tests_stop_at_their_step_however_late_the_lead_hears(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    for worker in [launcher.start(it, read_with_a_late_thread, [], (1, 2)) for it in (0, 1)]:
+        worker.process.join()
+    assert len(launcher.run(read, [])[0][1]) == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it draws at other moments")

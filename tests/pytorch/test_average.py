@@ -23,7 +23,7 @@ from cotune.torch.checkpoint.snapshots import read_folder
 from cotune.torch.sharding import update
 from cotune.torch.sharding.group import MachineGroup
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
-from tests.pytorch.killing import KILLED_AT, kill, on_cluster
+from tests.pytorch.killing import KILLED_AT, kill, on_cluster, signal_and_wait
 from tests.pytorch.test_aborted_updates import abort, checkpoint, lend, reopen, take_up
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_pod_weights import loss_of
@@ -301,7 +301,7 @@ def test_workers_that_share_the_average_keep_it_through_kills(tmp_path):
 
 def preempt(step):
     if step == KILLED_AT:
-        os.kill(os.getpid(), signal.SIGTERM)
+        signal_and_wait()
 
 
 @pytest.mark.parametrize("fault", ["killed", "pre-empted"])
