@@ -1,22 +1,17 @@
 """Keeps what a script can change, so that the job can put it back."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from itertools import starmap
 from typing import Any
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.utils._pytree import tree_leaves
 
-from cotune.torch.adapter import TrainerAdapter
-from cotune.torch.checkpoint.trees import fingerprint, with_factories
 from cotune.torch.holding import copied, is_same
 from cotune.torch.pass_writes import put_back
 from cotune.torch.tensors.memory import are_equal
 
 KINDS = "model", "optimizer", "objects"
-# In a rank's own part of a checkpoint.
-_ROOM_BYTES = 64 * 1024
 
 
 class StateCopy:
@@ -61,34 +56,6 @@ class StateCopy:
 
     def _groups(self) -> list[dict[str, Any]]:
         return [group for it in self._optimizers for group in it.param_groups]
-
-
-class RanksObjects:
-    """This rank's copy of the small registered objects, as its sums differ from another's."""
-
-    def __init__(self, job: TrainerAdapter, registered: Mapping[str, Any]) -> None:
-        self._job, self._registered = job, registered
-
-    def state_dict(self) -> dict[str, Any]:
-        states, room = {}, _ROOM_BYTES
-        for name in self._registered:
-            state = self._job.holding.state_of(f"shared {name}")
-            is_small = sum(getattr(it, "nbytes", 1) for it in tree_leaves(state)) <= room
-            if is_small and (size := fingerprint(state, name).size) <= room:
-                states[name], room = state, room - size
-        return {"place": self._place, "states": states}
-
-    def load_state_dict(self, saved: Any, /) -> None:
-        """After the copy that all ranks get."""
-        states = saved["states"] if saved and saved["place"] == self._place else {}
-        for name, each in self._registered.items():
-            if name in states and not is_same(states[name], present := each.state_dict()):
-                each.load_state_dict(with_factories(states[name], present))
-
-    @property
-    def _place(self) -> list[int]:
-        job = self._job
-        return [job.rank, job.workers, job.rates.own_batch, job.progress.samples]
 
 
 def _options(group: dict[str, Any]) -> dict[str, Any]:

@@ -3,16 +3,19 @@
 from collections.abc import Mapping
 from typing import Any
 
+from accelerate.utils import gather_object
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
 
-from cotune.accelerate.copies import RanksObjects, StateCopy
+from cotune.accelerate.copies import StateCopy
 from cotune.accelerate.data import shuffles, unprepare
 from cotune.accelerate.epochs import Epochs
 from cotune.accelerate.modes import Modes
 from cotune.accelerate.openings import Openings
 from cotune.accelerate.other_loaders import OtherLoaders
 from cotune.accelerate.place import Marker, OldPart
+from cotune.accelerate.ranks_objects import RanksObjects
+from cotune.core.errors import InputError
 from cotune.torch.adapter import TrainerAdapter, refuse
 from cotune.torch.checkpoint.own_state import PREPARED_LATE
 from cotune.torch.generators import helpers_of
@@ -34,14 +37,20 @@ class AcceleratorJob(TrainerAdapter):
         saved = enumerate((*schedulers, *accelerator._custom_objects))
         self.registered = {f"object {number}": each for number, each in saved}
         self._keys = [{*it.state_dict()} for it in self.registered.values()]
-        shared = self.registered | options.get("shared", {})
+        given, ids = options.get("shared", {}), {*map(id, self.registered.values())}
+        # A checkpoint may lack these. They are loaded first, and then as the registered ones.
+        self._also_shared = {name: it for name, it in given.items() if id(it) in ids}
+        shared = self._also_shared | self.registered | given
         named = (shared | options.get("state", {})).items()
         self.objects = {name: it for name, it in named if hasattr(it, "state_dict")}
         self.marker, self.epochs, self.modes, self.others = Marker(), Epochs(), Modes(model), others
         self.marker.job, self.old_parts = self, (OldPart(), OldPart())
         own: dict[str, Any] = {"place": self.marker, "epochs": self.epochs, "modes": self.modes}
         own |= {"other loaders": others, "variables": self.old_parts[0]}
-        own["registered"] = RanksObjects(self, self.registered)
+        said = {*map(id, (*schedulers, *given.values(), *options.get("state", {}).values()))}
+        unsaid = {name: it for name, it in self.registered.items() if id(it) not in said}
+        watched = [name for name, it in unsaid.items() if not isinstance(it, LRScheduler)]
+        own["registered"] = self._ranks_objects = RanksObjects(self, self.registered, watched)
         own["openings"] = self.openings = Openings()
         self.asks_to_mirror = bool(options.get("mirror"))
         # Or else a mirrored step is by an operator's term, and the script may not bear it.
@@ -61,7 +70,8 @@ class AcceleratorJob(TrainerAdapter):
         super()._defer_to_host()
         self._learner.ends_together = True
         # A script that learns to resume must be able to register what it had not.
-        self._learner.state.optional |= {f"shared {name}" for name in self.registered}
+        names = self.registered | self._also_shared
+        self._learner.state.optional |= {f"shared {name}" for name in names}
 
     @property
     def new_objects(self) -> dict[str, Any]:
@@ -74,6 +84,16 @@ class AcceleratorJob(TrainerAdapter):
         is_shifted = self._keys != [{*it.state_dict()} for it in self.registered.values()]
         why = "they are known by their order. Pass it to register_for_checkpointing, last"
         refuse("a new object before the checkpoint's", self.new_objects and is_shifted, why)
+
+    def require_own_objects(self) -> None:
+        """Call it on all ranks."""
+        if names := gather_object([*self._ranks_objects.foreign]):
+            raise InputError(
+                f"the registered {type(self.registered[min(names)]).__name__} differed by rank, "
+                "and the checkpoint lacks some rank's own. If another rank's will do, name it in "
+                "cotune={'shared': {...}} too. To keep each rank's in future, name it in 'state' "
+                "from a job's start"
+            )
 
     @property
     def has_unsaved_scheduler(self) -> bool:
@@ -94,6 +114,7 @@ class AcceleratorJob(TrainerAdapter):
         """A checkpoint may be of this place in the script, and not of where a signal finds it."""
         self.modes.note()
         self.others.note()
+        self._ranks_objects.back_up(self.marker.word)
 
     def step_done(self) -> None:
         self.others.note()

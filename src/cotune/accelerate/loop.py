@@ -77,7 +77,7 @@ class Loop:
             raise InputError("prepare the model, its optimizer and the loader before resume()")
         self._resumes = bool(self.job or self._start())
         if self._resume:
-            self._resume.require_no_hooks(self._hooks)
+            self._resume.require_whole(self._hooks)
         return self._resume.tell(after_break) if self._resume else self._place
 
     def load_state(self, path: Path, load: Callable[[], object]) -> None:
@@ -99,7 +99,7 @@ class Loop:
             self._await_script(job, folder)
         elif self._resume:
             self._resume.stale = folder
-            self._resume.require_no_hooks(self._hooks)
+            self._resume.require_whole(self._hooks)
         else:
             has_place = folder.note or (path / "dl_state_dict.bin").exists()
             why = "the job cannot follow its place. Launch as many workers, or load only its model"
@@ -182,7 +182,7 @@ class Loop:
         return is_over
 
     def _require_place(self, job: AcceleratorJob, resume: Resume, skipped: int) -> None:
-        resume.require_no_hooks(self._hooks)
+        resume.require_whole(self._hooks)
         why = resume.refusal(skipped, self.loader.use_stateful_dataloader)
         if why and resume.stale and not resume.is_told and not resume.is_owed_an_end:
             path = self._save_for_script(job, resume, resume.stale)

@@ -68,9 +68,10 @@ class Resume:
         self._job.openings.begin_again(self.place.epoch)
         return self.place
 
-    def require_no_hooks(self, hooks: StateHooks) -> None:
-        """Call it on all ranks. Only a folder has what they keep."""
+    def require_whole(self, hooks: StateHooks) -> None:
+        """Call it on all ranks. The job's checkpoint must have all that the script would load."""
         if not self._folder:
+            self._job.require_own_objects()
             hooks.require_skippable(self._job.global_step, self.stale.path if self.stale else None)
 
     @property
