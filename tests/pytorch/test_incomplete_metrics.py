@@ -132,6 +132,11 @@ class Summing(Module):
     def strike(self, place, step):
         if not self.fault or (self.fault[0], self.global_step) != (place, step):
             return
+        if self.trainer.job.step.mirror.is_on:  # The lead goes on by itself.
+            if self.global_rank == self.fault[2]:
+                time.sleep(0.5)
+                signal.raise_signal(self.fault[1])
+            return
         self.trainer.strategy.barrier()
         if self.global_rank == self.fault[2]:
             time.sleep(0.3)  # What it has sent arrives.
@@ -185,6 +190,8 @@ class Summing(Module):
 def summed(fault, options, kind=Trainer):
     os.environ["LOCAL_WORLD_SIZE"] = workers = os.environ["WORLD_SIZE"]
     options |= {"devices": int(workers), "max_epochs": 2, "num_sanity_val_steps": 0}
+    if kind is not Trainer:
+        options.pop("cotune", None)
     options["callbacks"] = [EarlyStopping("late", check_on_train_epoch_end=True)]
     kind(**QUIET | options, strategy="ddp").fit(module := Summing(fault), points(96), points(8))
     return module.seen
@@ -196,6 +203,7 @@ def summed(fault, options, kind=Trainer):
         (("pass", signal.SIGKILL, 1), 2, 2, {}),
         (("pass", signal.SIGKILL, 0), 2, 2, {"limit_train_batches": 10}),
         (("validation", signal.SIGKILL, 0), 2, 1, {}),
+        (("pass", signal.SIGKILL, 1), 2, 2, {"cotune": {"pin": (32, 1, "mirror")}, "is_nan": True}),
         (("hook", signal.SIGKILL, 1), 2, 2, {"is_nan": True}),
         pytest.param(("hook", signal.SIGKILL, 1), 2, 2, {}, marks=_NEVER_ADDED),
         (("start", signal.SIGKILL, 1), 2, 2, {}),

@@ -30,6 +30,16 @@ def counts(sums: Sums) -> dict[str, int]:
     return {name: int(its[COUNT]) for name, its in each.items() if its and its[COUNT]}
 
 
+def sums_of(metric: Metric) -> Sums:
+    return {name: copy_of(getattr(metric, name)) for name in (*metric._defaults, COUNT)}
+
+
+def copy_of(value: Any) -> Any:
+    if isinstance(value, torch.Tensor):
+        return value.detach().clone()
+    return list(value) if isinstance(value, list) else value
+
+
 class Sharing:
     def __init__(self, metrics: Mapping[str, Metric], rank: int, workers: int) -> None:
         self._metrics, self._rank, self._workers = metrics, rank, workers
@@ -43,6 +53,22 @@ class Sharing:
         for other in others:
             own = self._joined(own, other, is_even=not had % self._workers)
         return own if had == self._workers else _resized(own)
+
+    def caught_up(self, sums: Sums, rank: int, since: int, live: Sums) -> Sums:
+        """That rank's backup of an earlier step, as of the last commit of one that is `live`.
+
+        All ranks run the same hooks, so sums that have had other updates than its own are lost.
+        """
+        for began, replicas in (it for step, it in live["last steps"].items() if step > since):
+            for kind in "logged", "metrics":  # The others have been reset since.
+                sums[kind] = {name: it for name, it in sums[kind].items() if name in began}
+            added = replicas.get(rank, {"logged": {}, "metrics": {}})
+            keys = live["logged"].keys() & added["logged"].keys()
+            logged = {key: [*live["logged"][key][:2], added["logged"][key]] for key in keys}
+            sums = self._joined(sums, added | {"logged": logged, "left out": []}, is_even=False)
+            sums["logged"] = logged | sums["logged"]
+        lost = {name for name, _ in live["marks"][0].items() - counts(sums).items()}
+        return self._without(sums | {"logged": live["logged"] | sums["logged"]}, lost) | {"mark": 0}
 
     def _level(self, sums: Sums | None, live: Sums) -> Sums:
         """As of the moment at which `live` were saved. All ranks run the same hooks."""

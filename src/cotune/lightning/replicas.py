@@ -90,6 +90,7 @@ class Replicas:
                 seeding.end()
                 step.next_batch()
                 arguments = loop._build_kwargs(OrderedDict(), batch, number)
-                loss = loop.automatic_optimization._training_step(arguments).closure_loss
+                with trainer.fit_loop.tallies.replica(rank, batch):
+                    loss = loop.automatic_optimization._training_step(arguments).closure_loss
                 self._job.pass_over(1) if loss is None else loop.backward(loss, rank, number)
                 step.mirror.end_pass()

@@ -7,13 +7,12 @@ import logging
 import math
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import fields
 from itertools import accumulate
 from typing import Any
 
 from lightning.pytorch.trainer.connectors.logger_connector import result
-from torch import Tensor
 from torchmetrics import Metric
 from torchmetrics.utilities.data import dim_zero_cat
 
@@ -24,7 +23,8 @@ from cotune.lightning.incomplete_metrics import (
     passing_over,
     unmonitored,
 )
-from cotune.lightning.rank_sums import COUNT, Sharing, Sums, counts
+from cotune.lightning.rank_sums import COUNT, Sharing, Sums, copy_of, counts, sums_of
+from cotune.lightning.replica_sums import ReplicaSums
 from cotune.lightning.step_outputs import StepOutputs, fitting
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.trees import fingerprint
@@ -35,6 +35,8 @@ _ROOM_BYTES = 128 * 1024
 # Every rank's backup crosses the spine twice a step. Deflated, it may take the first, or as much
 # as makes all of them 5% of a gradient at one bit.
 _BACKUP_BYTES, _BYTES_A_VALUE = 4096, 0.05 / 8 / 2
+# A rank that dies while the job mirrors may be some steps behind the lead.
+_MOST_BEHIND = 4
 _OPTIONS = [each.name for each in fields(result._Metadata) if each.name != "_sync"]
 
 _log = logging.getLogger(__name__)
@@ -58,6 +60,9 @@ class Tallies:
         self._backups: dict[int, bytes] = {}
         # By metric that no backup has room for, its count of updates as it outgrew that.
         self._outgrown: dict[str, int] = {}
+        self._replicas = ReplicaSums(self._results)
+        # By step: the counts as it began, and what its replicas have added, by rank.
+        self._last_steps: dict[int, Any] = {}
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -90,7 +95,7 @@ class Tallies:
         def update(key: str, *others: Any) -> None:
             old, new = replaced.pop(key, None), results[key]
             if old is not None and _kind(old) == _kind(new):
-                _fill(new, _sums(old))
+                _fill(new, sums_of(old))
             stock_update(key, *others)
 
         def end_epoch() -> None:
@@ -118,6 +123,10 @@ class Tallies:
         if job.workers == 1 or not job.ticket:
             return
         now, step = self._now(is_whole=False), job.progress.step
+        if commits and self._marks:
+            added = {rank: _fitting(it, _BACKUP_BYTES) for rank, it in self._replicas.now().items()}
+            recent = {n: it for n, it in self._last_steps.items() if 0 <= step - n < _MOST_BEHIND}
+            self._last_steps = recent | {step + 1: [self._marks[-1], added]}
         marks = self._marks = [*self._marks * (not commits), counts(now)]
         is_news = step + commits not in self._backups or marks[-2:-1] != marks[-1:]
         if is_news and (marks[-1] or self._backups):
@@ -144,17 +153,26 @@ class Tallies:
         """This rank's share of what `had` ranks saved `at` that progress."""
         sharing = Sharing(self._find_metrics(), self._trainer.global_rank, self._trainer.world_size)
 
-        def sums_of(rank: int) -> Any:
+        def saved_by(rank: int) -> Any:
             saved = of_rank(rank) or {}
             if isinstance(backup := saved.get(at.step), bytes):
-                return snapshots.unpack([zlib.decompress(backup)])[0]["sums"]
+                return _inflated(backup)
+            if (since := _latest_backup(saved, at.step)) is not None:
+                live = (it for it in map(of_rank, range(had)) if it and it.get("marks"))
+                its: Sums = max(live, key=lambda it: _has_mirrored(it, rank), default={})
+                if since + 1 in its.get("last steps", ()):
+                    return sharing.caught_up(_inflated(saved[since]), rank, since, its)
             return saved if "logged" in saved else None
 
-        return given and sharing.own(given, sums_of, had, goes_on=at.position > 0)
+        return given and sharing.own(given, saved_by, had, goes_on=at.position > 0)
 
     def note(self) -> None:
         self.back_up()
         self._noted = self._now()
+        self._replicas.clear()
+
+    def replica(self, rank: int, batch: Any) -> AbstractContextManager[None]:
+        return self._replicas.counting(rank, batch, self._metrics)
 
     def go_on(self) -> None:
         self._noted = None
@@ -173,7 +191,7 @@ class Tallies:
     @contextmanager
     def uncounted(self) -> Iterator[None]:
         """Around a pass that another rank counts."""
-        sums, outputs = {n: _sums(it) for n, it in self._metrics.items()}, self.outputs.now()
+        sums, outputs = {n: sums_of(it) for n, it in self._metrics.items()}, self.outputs.now()
         with swapped(self._results, log=lambda *_, **__: None):
             yield
         self.outputs.take_back(outputs)
@@ -190,6 +208,7 @@ class Tallies:
         if not (noted := self._noted):
             return
         self._noted, self._marks = None, noted.get("marks", [])
+        self._last_steps = noted.get("last steps", {})
         self._had_gap = noted.get("had a gap", False)
         self._results.reset()
         if noted["logged"]:  # Or it would take the next batch for the first, and clear them.
@@ -223,7 +242,7 @@ class Tallies:
         if saved and saved["left out"] and not self._has_begun:
             words = "%s could not be saved, so it gives NaN until it is reset"
             _log.warning(words, ", ".join(saved["left out"]))
-        self._noted = saved and saved | {"marks": []}
+        self._noted = saved and saved | {"marks": [], "last steps": {}}
         if self._has_begun:
             self.outputs.go_back((saved or {}).get("outputs") or {})
             self.take_back()
@@ -236,9 +255,12 @@ class Tallies:
                 options = {name: getattr(item.meta, name) for name in _OPTIONS}
                 options["reduce_fx"] = item.meta.reduce_fx.__name__
                 syncs = [item.meta.sync.should, item.meta.sync.rank_zero_only]
-                logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
-        metrics = {n: _sums(it) for n, it in self._metrics.items() if is_whole or it._update_count}
+                logged[key] = [options, syncs, sums_of(item) if item.is_tensor else None]
+        metrics = {
+            n: sums_of(it) for n, it in self._metrics.items() if is_whole or it._update_count
+        }
         sums = {"logged": logged, "metrics": metrics, "lacks a rank": self._lacks_a_rank}
+        sums |= {"last steps": self._last_steps} if is_whole else {}
         return sums | {
             "epoch": self._trainer.fit_loop.open_epoch,
             "marks": self._marks,
@@ -264,24 +286,26 @@ def _kind(item: Any) -> object:
     return item.is_tensor, item.meta.on_epoch, item.meta.reduce_fx
 
 
-def _sums(metric: Metric) -> dict[str, Any]:
-    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, COUNT)}
-
-
 def _fill(metric: Metric, sums: dict[str, Any]) -> None:
     for name, value in sums.items():
-        setattr(metric, name, _copy(value))
+        setattr(metric, name, copy_of(value))
     metric._computed = None
-
-
-def _copy(value: Any) -> Any:
-    if isinstance(value, Tensor):
-        return value.detach().clone()
-    return list(value) if isinstance(value, list) else value
 
 
 def _deflated(sums: object) -> bytes:
     return zlib.compress(snapshots.pack({"sums": sums}), level=1)
+
+
+def _latest_backup(saved: dict[Any, Any], before: int) -> int | None:
+    return max((step for step in saved if isinstance(step, int) and step < before), default=None)
+
+
+def _has_mirrored(sums: Sums, rank: int) -> bool:
+    return any(rank in replicas for _, replicas in sums.get("last steps", {}).values())
+
+
+def _inflated(backup: bytes) -> Any:
+    return snapshots.unpack([zlib.decompress(backup)])[0]["sums"]
 
 
 def _in_one_piece(metric: Metric, sums: dict[str, Any]) -> dict[str, Any]:
