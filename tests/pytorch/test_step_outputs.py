@@ -76,6 +76,11 @@ def test_a_hook_that_fails_for_want_of_outputs_is_told_why(twice):  # noqa: F811
         twice(lambda leaves: launch(leaves, ("on_validation_epoch_end", 8), width=100_000))
 
 
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="the hook gets an empty list")
+def test_such_a_hook_fails_no_relaunch(twice):  # noqa: F811
+    assert twice(lambda leaves: launch(leaves, ("on_validation_epoch_end", 8), width=100_000)).ends
+
+
 @pytest.mark.parametrize(
     ("at", "ends"), [(("on_validation_epoch_end", 8), [1]), (("on_before_backward", 7), [0, 1])]
 )

@@ -19,6 +19,7 @@ from cotune.lightning import Trainer
 from rigs.table.recipe import Kept
 from tests.pytorch import hosting
 from tests.pytorch.killing import on_cluster
+from tests.pytorch.launching import Launcher
 from tests.pytorch.test_holding import leave
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.test_transformers import build
@@ -556,3 +557,15 @@ def test_a_function_that_reads_global_step_resumes_with_no_word(twice):
     stock = fit(Scheduled(counted), DataLoader(ROWS, 4), kind=pl.Trainer).ends
     ours = twice(lambda it: fit(Scheduled(counted), DataLoader(ROWS, 4), it)).ends
     assert ours[2].expected == stock[2]
+
+
+def with_a_node_for_each_worker(_):
+    trainer = Trainer(**QUIET, devices=1, num_nodes=2, max_steps=2)
+    trainer.fit(Module(), points(32), points(8))
+    return trainer.global_step
+
+
+def test_lightning_takes_a_machines_workers_as_nodes(tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    launcher.environment["LOCAL_WORLD_SIZE"] = 2
+    assert launcher.run(hosting.as_torchrun, with_a_node_for_each_worker, None) == [2, 2]

@@ -62,7 +62,7 @@ class Trainer(pl.Trainer):
             refuse(name, name.startswith(("deepspeed", "fsdp")), WHOLE_MODEL)
         if "RANK" in os.environ:  # Otherwise Lightning reads Slurm's, or starts the others itself.
             place_as_torchrun()
-        super().__init__(**kwargs)
+        super().__init__(**kwargs | (_by_machine(kwargs) if asked else {}))
         if not asked:
             return
         seal_own_groups()
@@ -100,6 +100,16 @@ class Trainer(pl.Trainer):
     def job(self) -> TrainerAdapter | None:
         """Of the latest `fit`, if that had a ticket."""
         return getattr(self.fit_loop, "job", None)
+
+
+def _by_machine(given: Mapping[str, Any]) -> dict[str, Any]:
+    """With a node for each worker, Lightning finds no device for a machine's second one."""
+    here, workers = (int(os.environ.get(it, 1)) for it in ("LOCAL_WORLD_SIZE", "WORLD_SIZE"))
+    if here == 1 or (given.get("devices"), given.get("num_nodes")) != (1, workers):
+        return {}
+    why = "Lightning needs as many workers on each machine, or one launcher for each worker"
+    refuse(f"a machine with {here} of {workers} workers", workers % here, why)
+    return {"devices": here, "num_nodes": workers // here}
 
 
 class _Checkpoints(_CheckpointConnector):
