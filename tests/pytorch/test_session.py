@@ -346,3 +346,12 @@ def test_a_script_that_counts_steps_by_itself_keeps_its_batch(way):
         for _ in range(step.schedule_steps if "by" in way else way == "after the block"):
             scheduler.step()
     assert session.progress.counts_steps == (way != "by schedule_steps")
+
+
+def test_a_reader_that_only_iterates_is_told_what_it_lacks():
+    class Reader:
+        __iter__ = state_dict = load_state_dict = print
+
+    model = classifier()
+    with pytest.raises(InputError, match="has __iter__ but no __next__"):
+        Session(model, torch.optim.SGD(model.parameters()), Reader(), max_steps=1)

@@ -302,6 +302,11 @@ class OwnData(Source[None]):
 
     def __init__(self, reader: Stateful | None, worker: Worker) -> None:
         is_loader = hasattr(reader, "__iter__") and not hasattr(reader, "__next__")
+        if is_loader and hasattr(reader, "load_state_dict"):
+            raise InputError(
+                f"a {type(reader).__name__} has __iter__ but no __next__, so it is a loader: pass "
+                "Resumable(loader). Or give it __next__, to draw its batches yourself"
+            )
         if is_loader or not (reader is None or hasattr(reader, "load_state_dict")):
             raise InputError(
                 f"a session cannot resume a {type(reader).__name__} by itself: pass "
