@@ -14,7 +14,7 @@ Only a change of shape was taken as the sign of a cache. Two things changed:
 
 An undo also wrote into whichever tensor the module held by then, which for RoPE can be its original frequencies. The earlier tensor is now put back first.
 
-A note in a list, a dictionary or an object outside the model is not seen.
+Notes in lists, dictionaries and other objects [came later](a-modules-state-was-not-all-taken-back.md).
 
 Cost: each step copies the attribute table of each module that holds buffers, and each save hashes the buffers once more. Neither was measured.
 

@@ -152,10 +152,9 @@ def test_a_step_that_is_dropped_leaves_no_trace_in_a_large_buffer(is_persistent)
                 assert model.bank[-1] == kept
 
 
-@pytest.mark.parametrize("persistent", [False, True])
-def test_a_cache_that_such_a_step_has_grown_stays_so(persistent):
+def test_a_cache_that_such_a_step_has_grown_stays_so():
     model = Line()
-    model.register_buffer("cache", torch.zeros(ROOM_BYTES), persistent=persistent)
+    model.register_buffer("cache", torch.zeros(ROOM_BYTES), persistent=False)
     (buffers := Buffers(model)).begin()
     model.cache = torch.zeros(2 * ROOM_BYTES)
     buffers.undo()

@@ -16,9 +16,10 @@ import torch
 from torch import Tensor, nn
 
 from cotune.core.errors import CotuneError
+from cotune.torch.checkpoint.copies import copied as copied
+from cotune.torch.checkpoint.copies import is_same as is_same
 from cotune.torch.checkpoint.optimizer_undo import simple_state
 from cotune.torch.checkpoint.state import Stateful
-from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
 from cotune.torch.pass_writes import put_back
 from cotune.torch.tensors import memory
@@ -430,24 +431,6 @@ def _is_copy(one: Tensor, other: Tensor) -> bool:
 
 def _copies(weights: Iterable[Tensor]) -> dict[Tensor, Tensor]:
     return {each: each.detach().clone() for each in weights}
-
-
-def copied(state: Any) -> Any:
-    with _DetachingCopies():
-        return deepcopy(state)
-
-
-class _DetachingCopies(torch.overrides.TorchFunctionMode):
-    """PyTorch refuses a deep copy of a tensor that is a part of a graph."""
-
-    def __torch_function__(self, call: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if call is Tensor.__deepcopy__:
-            return args[0].detach().clone()
-        return call(*args, **kwargs or {})
-
-
-def is_same(one: object, other: object) -> bool:
-    return fingerprint({"it": one}, "held")[0] == fingerprint({"it": other}, "held")[0]
 
 
 def _is_alike(one: Tensor, other: Tensor) -> bool:

@@ -13,10 +13,12 @@ from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.built_buffers import BuiltBuffers
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
-from cotune.torch.tensors.notes import owner_of
+from cotune.torch.tensors.notes import holders, owner_of
 
 # Before the name of a buffer that a new process's model may lack.
 _ADDED = "added "
+# Before that of one which no step has updated since, and which comes back with its notes.
+_LATE = "late "
 NOTES = "modules' notes"
 
 
@@ -74,8 +76,14 @@ class PassingBuffers:
 
     def state_dict(self) -> dict[str, Any]:
         self._buffers.find_notes()
-        notes = {_path(path): its for path, its in self._buffers.notes.saved().items()}
-        return self._tensors() | ({NOTES: notes} if notes else {})
+        saved, tensors = self._buffers.notes.saved(), self._tensors()
+        unsaved = {path for path, its in saved.items() if its is None}
+        for key in [*tensors]:
+            name = key.removeprefix(".")
+            if name in self._buffers.restorable and not unsaved & holders([name]):
+                tensors[_LATE + key] = tensors.pop(key)
+        notes = {_path(path): its for path, its in saved.items()}
+        return tensors | ({NOTES: notes} if notes else {})
 
     def _tensors(self) -> dict[str, Any]:
         return {
@@ -95,6 +103,7 @@ class PassingBuffers:
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         self._buffers.find_notes()
         notes = (tensors := dict(saved)).pop(NOTES, {})
+        self._load_late(tensors)
         unloaded = {*map(owner_of, self._load_tensors(tensors))}
         self._buffers.find_notes(was_loaded=True)  # A module may have been given its first buffer.
         paths = {path: _path(path) for path, _ in self._model.named_modules()}
@@ -102,6 +111,18 @@ class PassingBuffers:
             {path: notes[plain] for path, plain in paths.items() if plain in notes},
             without={path for path, plain in paths.items() if plain in unloaded},
         )
+
+    def _load_late(self, saved: Mapping[str, Tensor]) -> None:
+        given = {_path(key) for key in saved if key.startswith((_LATE, _ADDED))}
+        for name in [it for it in self._buffers.restorable if _path(it) not in given]:
+            self._buffers.remove_late(name)
+        late = by_path({key: it for key, it in saved.items() if key.startswith(_LATE)})
+        # Of the wrappers that have one path, the innermost module comes last.
+        prefixes = {_path(prefix): prefix for prefix, _ in self._model.named_modules() if late}
+        for path, value in late.items():
+            owner, _, attribute = path.rpartition(".")
+            if owner in prefixes:
+                self._buffers.give_late(f"{prefixes[owner]}.{attribute}".removeprefix("."), value)
 
     def _load_tensors(self, saved: Mapping[str, Tensor]) -> set[str]:
         """Returns the names of those that the model has no place for."""
@@ -139,4 +160,4 @@ def by_path(named: Mapping[str, Tensor]) -> dict[str, Tensor]:
 
 
 def _path(name: str) -> str:
-    return uncompiled_name(name.removeprefix(_ADDED)).removeprefix(".")
+    return uncompiled_name(name.removeprefix(_ADDED).removeprefix(_LATE)).removeprefix(".")

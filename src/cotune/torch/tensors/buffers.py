@@ -16,9 +16,10 @@ from torch.utils.hooks import RemovableHandle
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.trees import as_tensor
+from cotune.torch.tensors.extra_state import ExtraState
 from cotune.torch.tensors.flat import Places
 from cotune.torch.tensors.memory import address, is_flat, local, raw
-from cotune.torch.tensors.notes import Notes
+from cotune.torch.tensors.notes import ABSENT, Notes
 from cotune.torch.tensors.registered import Registered
 
 # What fits in a round's verdict, beside its tally.
@@ -103,6 +104,8 @@ class Buffers:
         # again, so that is given only the ones that training has `updated` since.
         self._late: set[str] = set()
         self.updated: set[str] = set()
+        # And those that it need not make again, each with what its module had in its place.
+        self.restorable: dict[str, object] = {}
         # False if no step can come again, so that a broadcast cannot wait until it is needed.
         self.may_redo = True
         # As all workers held them after the last step; as this one began the step; and ended it.
@@ -134,7 +137,7 @@ class Buffers:
         # With the buffers as they were when it last looked.
         self.notes, self._noted = Notes(), dict[str, Value]()
         self._registered = Registered()
-        self.added = self._registered.added
+        self.added, self._extra_state = self._registered.added, ExtraState()
 
     def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
         self.catch_up()
@@ -161,6 +164,25 @@ class Buffers:
         self._note(self._before)
         self.notes.begin()
         self._registered.begin(self._modules)
+        self._extra_state.begin()
+
+    def give_late(self, name: str, value: Tensor) -> None:
+        """One that is `restorable`, from a checkpoint."""
+        module, attribute = self._owner(name)
+        if getattr(module, attribute, None) is None:
+            self.restorable[name] = module._buffers.get(attribute, ABSENT)
+            module.register_buffer(attribute, value.clone(), persistent=False)
+            self._late.add(name)
+            self._registered.begin({})
+
+    def remove_late(self, name: str) -> None:
+        """A checkpoint is of before its module made it."""
+        (module, attribute), was = self._owner(name), self.restorable.pop(name)
+        if was is ABSENT:
+            module._buffers.pop(attribute, None)
+        else:
+            module._buffers[attribute] = None
+        self._registered.begin({})
 
     def find_notes(self, was_loaded: bool = False) -> None:
         """Between steps. What a load has changed tells nothing."""
@@ -325,7 +347,7 @@ class Buffers:
         if keeps and values and is_sound and all(starmap(self._is_finite, values.items())):
             self.adopt(offered)
         else:
-            self.undo()
+            self._undo_buffers()
             self._registered.take_back(spoiled | {n for n in new if self._is_spoiled(n, own[n])})
 
     def _is_spoiled(self, name: str, value: Value) -> bool:
@@ -341,6 +363,10 @@ class Buffers:
         return _all_finite(tensor)
 
     def undo(self) -> None:
+        self._undo_buffers()
+        self._extra_state.undo()
+
+    def _undo_buffers(self) -> None:
         old = {name: it for name, it in self._before.items() if not self._has_grown(name)}
         self.notes.undo(_differing(self._hashes(), old))
         self.write(old)
@@ -372,9 +398,7 @@ class Buffers:
         """As a cache does, whose module may have noted its new length."""
         held = getattr(*self._owner(name), None)
         before = self._before[name]
-        is_reshaped = held is not None and held.shape != before.shape
-        is_large = len(before.data or b"") > ROOM_BYTES
-        return is_reshaped and (is_large or not self._is_persistent(name))
+        return held is not None and held.shape != before.shape and not self._is_persistent(name)
 
     def _in_brief(self, name: str, value: Value) -> tuple[str | int, Value | bytes]:
         place = self._places.get(name)
@@ -402,6 +426,9 @@ class Buffers:
                     if buffer is not None:
                         first.setdefault(id(buffer), (prefix + name, buffer))
             self._named = dict(first.values())
+            added = self._registered.restorable(self.notes).items()
+            self.restorable |= {name: was for name, was in added if not self._is_persistent(name)}
+            self._extra_state.watch(self._modules.values())
             self.notes.watch({prefix[:-1]: module for prefix, module in self._modules.items()})
         return self._named
 

@@ -1,7 +1,8 @@
 """The plain attributes in which modules note what their buffers hold, such as a cache's length.
 
 A buffer that went back without its note would stay empty for good. So a note is any number or
-tensor that changes along with a buffer of its module, and it goes wherever that buffer does.
+tensor that changes along with a buffer of its module, and it goes wherever that buffer does. So
+does a record: a small list, set, dictionary or object of plain values.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -11,43 +12,67 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 from torch.utils._pytree import tree_leaves
 
+from cotune.torch.tensors import records
+
 ABSENT = object()
 _Attributes = dict[str, Any]
+_Records = dict[str, tuple[object, records.Contents]]
+_STOCK = frozenset(vars(nn.Module()))
+# After the name of a record, among a module's saved notes.
+_CONTENTS = "[]"
 
 
 class Notes:
     """Modules go by their paths, and buffers by their names in the model."""
 
     def __init__(self) -> None:
-        # Those that have buffers, or hold one that does.
+        # Those that have buffers or notes, or hold one that has buffers.
         self._modules: dict[str, nn.Module] = {}
         # Their attributes when the buffers were last read; and with their buffers as a step began.
         self._seen: dict[str, _Attributes] = {}
         self._before: dict[str, tuple[_Attributes, _Attributes]] = {}
         # The notes that have been found, as they were until then.
         self._first: dict[str, _Attributes] = {}
+        # The same three for records.
+        self._seen_records: dict[str, _Records] = {}
+        self._records_before: dict[str, _Records] = {}
+        self._first_records: dict[str, dict[str, records.Contents]] = {}
 
     def watch(self, modules: Mapping[str, nn.Module]) -> None:
         owners = (at for at, it in modules.items() if it._buffers and not isinstance(it, _NormBase))
-        self._modules = {path: modules[path] for path in holders(f"{at}." for at in owners)}
+        paths = holders(f"{at}." for at in owners) | (self._first.keys() & modules.keys())
+        self._modules = {path: modules[path] for path in paths}
 
     def look(self, changed: Iterable[str]) -> None:
         """These buffers have, since the last call."""
         for path in {*map(owner_of, changed)} & self._seen.keys() & self._modules.keys():
-            if found := changes(self._seen[path], self._modules[path]):
-                self._first[path] = found | self._first.get(path, {})
+            self.add(path, changes(self._seen[path], self._modules[path]))
+            for name, (record, was) in self._seen_records[path].items():
+                if records.has_changed(record, was):
+                    self._first_records.setdefault(path, {}).setdefault(name, was)
+                    self._first.setdefault(path, {})
         self._seen = {path: vars(it).copy() for path, it in self._modules.items()}
+        self._seen_records = {path: _records_in(held) for path, held in self._seen.items()}
+
+    def add(self, path: str, found: _Attributes) -> None:
+        """Notes of that module, as they were until now."""
+        if found:
+            self._first[path] = found | self._first.get(path, {})
 
     def begin(self) -> None:
         """Just after a `look`."""
         modules = self._modules.items()
         self._before = {path: (self._seen[path], dict(it._buffers.items())) for path, it in modules}
+        self._records_before = self._seen_records
 
     def undo(self, changed: Iterable[str]) -> None:
         """Before these buffers get the values back that they had at `begin`."""
         for path in holders(changed) & self._before.keys() & self._modules.keys():
             module, (attributes, buffers) = self._modules[path], self._before[path]
             _set(module, changes(attributes, module))
+            for record, was in self._records_before[path].values():
+                if records.has_changed(record, was):
+                    records.refill(record, was)
             for name, new in [*module._buffers.items()]:  # It may be one that the module keeps too.
                 old = buffers.get(name)
                 if old is not None and new is not None and old.shape == new.shape:
@@ -60,6 +85,9 @@ class Notes:
             held = vars(self._modules[path])
             notes = {name: held[name] for name in sorted(self._first[path]) if name in held}
             is_whole = all(map(_is_number, notes.values())) and not _has_cache(held)
+            for name, first in sorted(self._first_records.get(path, {}).items()):
+                notes[name + _CONTENTS] = to_save = records.to_save(held.get(name), first)
+                is_whole &= to_save is not None
             found[path] = notes if is_whole else None
         return found
 
@@ -67,10 +95,22 @@ class Notes:
         for path in (self._first.keys() | saved.keys()) & self._modules.keys():
             if path not in without and (notes := saved.get(path, {})) is not None:
                 module = self._modules[path]
+                notes = self._load_records(path, notes)
                 first = {name: vars(module).get(name, ABSENT) for name in notes}
                 self._first[path] = first | self._first.get(path, {})
                 _set(module, self._first[path] | notes)
         self.look(())
+
+    def _load_records(self, path: str, notes: _Attributes) -> _Attributes:
+        """Returns the other notes."""
+        saved = {n.removesuffix(_CONTENTS): it for n, it in notes.items() if n.endswith(_CONTENTS)}
+        first = self._first_records.setdefault(path, {})
+        for name, (record, now) in _records_in(vars(self._modules[path])).items():
+            if name in saved or name in first:
+                was = first.setdefault(name, now)
+                held = saved.get(name, was)
+                records.refill(record, was | held if isinstance(was, dict) else held)
+        return {name: it for name, it in notes.items() if not name.endswith(_CONTENTS)}
 
 
 def owner_of(name: str) -> str:
@@ -88,6 +128,18 @@ def changes(old: _Attributes, module: nn.Module) -> _Attributes:
     names = (old.keys() | new.keys()) - {"training"}
     pairs = ((name, old.get(name, ABSENT), new.get(name, ABSENT)) for name in names)
     return {n: was for n, was, now in pairs if was is not now and _is_note(was) and _is_note(now)}
+
+
+def has_only_notes(old: _Attributes, module: nn.Module) -> bool:
+    """Whether all that it has been assigned since could be saved."""
+    new = vars(module).items()
+    return all(_is_number(now) for name, now in new if old.get(name, ABSENT) is not now)
+
+
+def _records_in(attributes: _Attributes) -> _Records:
+    names = (name for name in attributes.keys() - _STOCK if not _is_number(attributes[name]))
+    found = ((name, attributes[name], records.contents(attributes[name])) for name in names)
+    return {name: (record, held) for name, record, held in found if held is not None}
 
 
 def _set(module: nn.Module, attributes: _Attributes) -> None:

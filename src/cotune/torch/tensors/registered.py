@@ -5,7 +5,7 @@ from typing import Any
 
 from torch import nn
 
-from cotune.torch.tensors.notes import ABSENT, changes, holders, owner_of
+from cotune.torch.tensors.notes import ABSENT, Notes, changes, has_only_notes, holders, owner_of
 
 
 class Registered:
@@ -31,6 +31,22 @@ class Registered:
             for name, buffer in module._buffers.items()
             if buffer is not None and before.get(name) is None
         ]
+
+    def restorable(self, notes: Notes) -> dict[str, object]:
+        """Those `added` with only notes beside them, and what stood in their place.
+
+        A new process's module can be given such a buffer, and will not make it again.
+        """
+        modules = zip(self._modules.items(), self._before, strict=True)
+        by_path = {prefix[:-1]: (module, *before) for (prefix, module), before in modules}
+        found = {}
+        for name in self.added():
+            around = {path: by_path[path] for path in holders([name]) & by_path.keys()}
+            if all(has_only_notes(was, module) for module, was, _ in around.values()):
+                found[name] = by_path[owner_of(name)][2].get(name.rpartition(".")[2], ABSENT)
+                for path, (module, was, _) in around.items():
+                    notes.add(path, changes(was, module))
+        return found
 
     def take_back(self, names: Iterable[str]) -> None:
         """With all else that their modules have registered or noted in this step."""
