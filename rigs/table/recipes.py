@@ -419,3 +419,37 @@ class CoolsAndAverages(Row, family="state"):
 
     def finish(self):
         self.write("average.pt", self.average)
+
+
+class _Noisy(_Jittered):
+    """It makes its generator as it loads its first row."""
+
+    def __init__(self, seed, draw):
+        super().__init__()
+        self.seed, self.draw, self.generator = seed, draw, None
+
+    def __getitem__(self, row):
+        self.generator = self.generator or random.Random(self.seed)
+        example, shift = self.clean[row], self.generator.gauss() + self.draw()
+        return example | {"inputs": example["inputs"] + 0.3 * shift}
+
+
+class HidesItsGenerators(Row, family="random numbers"):
+    """Each is the rank's own: two in a lasting process, and one that only a closure leads to."""
+
+    depends_on_size = unlike_if_mirrored = MixesUp.depends_on_size
+
+    def dataset(self):
+        generator = np.random.default_rng(self.rank)
+        return _Noisy(self.rank, lambda: generator.spawn(1)[0].normal())
+
+    def loader_options(self):
+        return {"num_workers": 1, "persistent_workers": True}
+
+    def set_up(self):
+        self.noise = partial(torch.randn, 8, generator=torch.Generator().manual_seed(self.rank))
+
+    def loss(self, inputs, labels):
+        if self.net.training:
+            inputs = inputs + 0.3 * self.noise()
+        return super().loss(inputs, labels)

@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from functools import partial
+from functools import cache, partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -283,3 +283,23 @@ def test_a_replacement_draws_new_numbers_from_them(kind, loading):
 
     dead, lenders, state = draws(1, range(4))[0], draws(0, range(8))[0], draws(0, range(4))[1]
     assert len({*draws(1, range(4, 8), state)[0]} - {*dead, *lenders}) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first state is never seen")
+def test_a_step_that_made_a_generator_is_done_again_with_the_same_numbers():
+    batches = Batches(DataLoader(Drawn(Lazy())), 0, 1, None, None)
+    batches.keeps_marks, drawn = True, []
+    for _ in range(2):
+        batches.seek(0, 0)
+        drawn.append(batches.more and batches.take()[0].item())
+        batches.rewind()
+    assert drawn[0] == drawn[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no name and no start")
+def test_a_generator_that_is_made_late_where_no_search_leads_is_resumed(tmp_path):
+    def make():
+        cached = cache(lambda: random.Random(1))
+        return DataLoader(range(4)), Noisy(lambda: cached().random())
+
+    assert is_resumed(make, tmp_path, 8)

@@ -153,13 +153,15 @@ class Loading:
         loader = self._user_loader
         if self._inherited or not loader.num_workers:
             return
+        late = [*map(late_in, self.processes.states.values())]
         self._inherited, self.processes.states = (batches, self._loader), {}
         if loader.worker_init_fn:
             with self._as_process(0):
                 loader.worker_init_fn(0)
-        self._generators, _ = search_in_process(
-            loader.dataset, loader.collate_fn, loader.num_workers
-        )
+        parts = loader.dataset, loader.collate_fn
+        self._generators, search = search_in_process(*parts, loader.num_workers)
+        for each in late:  # The other rank's processes have made the same.
+            search.make(each)
 
     def _as_process(self, number: int) -> AbstractContextManager[None]:
         count, dataset = self._user_loader.num_workers, self._user_loader.dataset
@@ -250,7 +252,7 @@ class Loading:
         streams = "batch_sampler" not in order and "sampler" not in order
         states = processes.at_opening if streams else processes.states
         collate = (counting(loader) if streams else loader).collate_fn
-        hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
+        hooks = InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
         hooks.lasts, hooks.loan = loader.persistent_workers, processes.loan
         if self.finds and loader.num_workers:
@@ -301,15 +303,15 @@ class _Seeded:
 
 
 def _seed_process(indices: Any, seed: int) -> Any:
-    _InProcess.running.seed(seed)
+    InProcess.running.seed(seed)
     return indices
 
 
 @dataclass
-class _InProcess:
+class InProcess:
     """Gives a process its generators back, and sends their states along with each batch."""
 
-    running: ClassVar["_InProcess"]
+    running: ClassVar["InProcess"]
     user_start: Callable[[int], None] | None
     user_collate: Callable[[Any], Any]
     make_batch: Callable[[Any], Any]
@@ -337,7 +339,7 @@ class _InProcess:
         assert info is not None
         self._process, self._dataset, self._batches = process, info.dataset, 0
         self._seeding: Seeding | None = None
-        _InProcess.running = self
+        InProcess.running = self
         self._find_generators(info.num_workers)
         saved = self._take_up(self.states.get(process, {}))
         self._after_decoy = self._generators.capture() | saved

@@ -20,7 +20,6 @@ from cotune.torch.data.order import Draws, Loaded, Order
 from cotune.torch.data.own_counts import OwnCounts
 from cotune.torch.data.refit import Refit
 from cotune.torch.data.stateful import (
-    Cursor,
     PartStates,
     StatefulLoader,
     StatefulParts,
@@ -197,7 +196,7 @@ class Reader:
         if mark.draws and mark.draws.epoch == epoch:  # It was opened, but no step was done in it.
             mark.states, mark.set_by_script = mark.states_at_opening, b""
             if self.stateful and has_its_order and 0 in mark.cursors:
-                self.stateful.start = 0, Cursor(mark.cursors[0].state, {})
+                self.stateful.start = 0, mark.cursors[0].bare()
         self._restore(mark, has_its_order)
         self._epoch = epoch - 1 if epoch else None
         return True
@@ -285,7 +284,7 @@ class Reader:
     def _start_again(self, layout: Layout) -> None:
         """A process that has read the loader goes back to the job's start."""
         if self.stateful and self.stateful.first:
-            self.stateful.start = 0, Cursor(self.stateful.first.state, {})
+            self.stateful.start = 0, self.stateful.first.bare()
         elif not (self._is_stock or self.data_order == "any"):
             assert self._epoch is not None
             processes = self.loading.processes if self.loading else Processes()

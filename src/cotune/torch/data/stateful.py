@@ -12,6 +12,7 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.contents import digest
 from cotune.torch.data import anatomy
+from cotune.torch.data.stateful_processes import StatefulProcesses
 from cotune.torch.generators import Generators, States
 
 # Packed, by the path to each part.
@@ -74,10 +75,16 @@ class Cursor(msgspec.Struct):
     generators: States
     # Of what it gave. None if the epoch's first read drew no random number.
     digest: int | None = None
+    # Of the generators in each of the loader's processes.
+    processes: dict[int, States] = {}
 
     @classmethod
     def of(cls, state: object) -> "Cursor":
         return cls(snapshots.pack({"loader": state}), {})
+
+    def bare(self) -> "Cursor":
+        """To open its epoch anew, with the script's generators as they are then."""
+        return Cursor(self.state, {}, processes=self.processes)
 
     def unpacked(self) -> Any:
         return snapshots.unpack([self.state])[0]["loader"]
@@ -113,6 +120,12 @@ class StatefulLoader:
         self.named = _Named()
         self._batches: Iterator[Any] | None = None
         self._after_read = b""
+        has_processes = _is_torchdatas(loader) and loader.num_workers
+        self._processes = StatefulProcesses(loader) if has_processes else None
+
+    def close(self) -> None:
+        if self._processes:
+            self._processes.close()
 
     def cursors(self, drawn_from: set[str]) -> dict[int, Cursor]:
         return {
@@ -158,6 +171,10 @@ class StatefulLoader:
         return passed, self._read_on(passed, start, opening)
 
     def _open(self, start: Cursor | None) -> None:
+        if self._processes and start:
+            self._processes.begin_with(start.processes)
+        elif self._processes:
+            self._processes.end_epoch()
         if start:
             _load(self._loader, start.state)
         self._batches = iter(self._loader)
@@ -167,7 +184,9 @@ class StatefulLoader:
         may_shuffle = bool(start and start.digest is not None)
         for number in count(passed):
             state = start.state if start else _pack("loader", self._loader)
-            self._cursors[number] = cursor = Cursor(state, self._generators.capture())
+            processes = dict(self._processes.states) if self._processes else {}
+            cursor = Cursor(state, self._generators.capture(), processes=processes)
+            self._cursors[number] = cursor
             batch = self._next_again(start, number, opening) if start else self._next()
             start, self.first = None, self.first or cursor
             may_shuffle |= not number and self._generators.capture() != cursor.generators
@@ -192,7 +211,12 @@ class StatefulLoader:
     def _next(self) -> Any:
         if self._batches is None:
             self._batches = iter(self._loader)
-        return next(self._batches, _END)
+        batch = next(self._batches, _END)
+        if self._processes and batch is _END:
+            self._processes.end_epoch()
+        elif self._processes:
+            self._processes.note(batch)
+        return batch
 
 
 def _is_torchdatas(loader: object) -> bool:
