@@ -37,6 +37,7 @@ from cotune.worker.core.round_messages import (
     Orders,
     OwnPart,
     Ports,
+    RollCall,
     Start,
 )
 from cotune.worker.core.snapshots import is_in_doubt
@@ -197,11 +198,11 @@ class Generation:
         if isinstance(trainer := self._trainer, HasSlices):
             self.training.add_done_callback(lambda _: trainer.leave(start.configuration.generation))
 
-    async def wind_down(self, committed: Position | None, is_signalled: Callable[[], bool]) -> None:
+    async def wind_down(self, call: RollCall | None, is_signalled: Callable[[], bool]) -> None:
         """Stops training, but never in the middle of an update. None: no lead has called."""
         if not self.training:
             return
-        await self._stop_together(committed, is_signalled)
+        await self._stop_together(call, is_signalled)
         # An update that a machine's workers give up, each does again alone and in its own memory.
         self._rounds.machine.wind_down()
         with contextlib.suppress(TimeoutError):
@@ -213,10 +214,8 @@ class Generation:
             self.training.cancel()
         await asyncio.wait([self.training])
 
-    async def _stop_together(
-        self, committed: Position | None, is_signalled: Callable[[], bool]
-    ) -> None:
-        rounds, context = self._rounds, self._context
+    async def _stop_together(self, call: RollCall | None, is_signalled: Callable[[], bool]) -> None:
+        rounds, context, committed = self._rounds, self._context, call.committed if call else None
         rounds.halt(follows=rounds.mirrors and not (rounds.mirror.leads or context.has_rank_state))
         if not (self._stepping or rounds.halting.voted >= self._first_step):
             return
@@ -239,7 +238,7 @@ class Generation:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_S):
                         await rounds.until(lambda: rounds.halting.is_over)
-        elif self._may_have_laggards(is_called=committed is not None):
+        elif self._may_have_laggards(all_are_called=bool(call and call.is_whole)):
             # Its lead's claim to the last step keeps any other launch from using the grant.
             if not self._placement.keeps_checkpoints:
                 rounds.give_up_grant()
@@ -254,11 +253,11 @@ class Generation:
         is_doubt_borne = self._rounds.is_in_doubt and has_time and now < began + LONGEST_WAIT_S
         return is_doubt_borne or now < began + _HALTING_SHARE * grace
 
-    def _may_have_laggards(self, is_called: bool) -> bool:
+    def _may_have_laggards(self, all_are_called: bool) -> bool:
         """Streaming pods land a step that they lack in the next generation."""
         rounds = self._rounds
         have_halted = rounds.halting.agreed is not None and not is_in_step(self._trainer)
-        is_whole = (is_called or have_halted) and not rounds.down
+        is_whole = (all_are_called or have_halted) and not rounds.down
         return is_whole and not rounds.configuration.setting.kind.pods_differ
 
     def hear_of_leaver(self, held: Position) -> None:

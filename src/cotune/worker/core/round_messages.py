@@ -629,6 +629,8 @@ class RollCall(Message, frozen=True):
     wants_stashes: bool = False
     # If the job has `state`, the latest step that any answer holds. The call is repeated with it.
     furthest: Position | None = None
+    # The lead has lost no rank of the generation that this ends, so all are about to halt.
+    is_whole: bool = False
 
 
 class Wanted(Message, frozen=True):

@@ -533,7 +533,8 @@ class Roster:
     def end_generation(self, cause: StartCause, why: str) -> Mail:
         self.course.end()
         self._cause = cause
-        self._call = RollCall(self.call + 1, why, self._committed)
+        is_whole = cause != "lost-worker" and self._starts.keys() <= self.connected
+        self._call = RollCall(self.call + 1, why, self._committed, is_whole=is_whole)
         self._present = {}
         self._starts = {}
         return self._to_all(self._call)

@@ -493,7 +493,7 @@ class Member:
     async def _leave_generation(self, call: RollCall | None) -> None:
         self._present = None
         if generation := self._generation:
-            await generation.wind_down(call.committed if call else None, self._is_hurried)
+            await generation.wind_down(call, self._is_hurried)
             generation.close()
             self._step_s = generation.usual_step.seconds or self._step_s
         self._generation = None
