@@ -533,7 +533,8 @@ class Roster:
     def end_generation(self, cause: StartCause, why: str) -> Mail:
         self.course.end()
         self._cause = cause
-        is_whole = cause != "lost-worker" and self._starts.keys() <= self.connected
+        has_lost_one = cause == "lost-worker" or (self.launch.parting and not self.launch.fence)
+        is_whole = not has_lost_one and self._starts.keys() <= self.connected
         self._call = RollCall(self.call + 1, why, self._committed, is_whole=is_whole)
         self._present = {}
         self._starts = {}
