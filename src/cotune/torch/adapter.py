@@ -81,6 +81,8 @@ class TrainerAdapter(Job[Any]):
         """Between two of the script's own batches it only tidies up, though the job joins them."""
         if not (step := self._passed_in) or step.committed or step.mirror.is_on:
             return
+        if step.is_twin:  # One object is all of its steps. Its rank makes any objection.
+            return
         ends_batch = not (step.is_own or step.given % self._learner.updater.own_accumulation)
         if not (ends_batch or set(self.gradients.parameters).isdisjoint(parameters)):
             self.gradients.objection = BETWEEN_PASSES
