@@ -16,6 +16,7 @@ from cotune.core.errors import InputError
 from cotune.lightning.checkpoint_files import CheckpointFiles
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
 from cotune.lightning.meeting import Meeting
+from cotune.lightning.one_order import OneOrder
 from cotune.lightning.rewriting import rewriting_checkpoints
 from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
@@ -76,6 +77,7 @@ class FitLoop(_FitLoop):
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         if self.trainer_state.was_restored:
             self._files.take_up()
+            self.held.enter_context(self._order.going_on(self.job))
         self.epoch_loop.max_steps = self.job.max_steps or self.max_steps
         self._fix_options(self.job)
         if self.job.progress.step or self.trainer_state.was_restored:
@@ -94,6 +96,8 @@ class FitLoop(_FitLoop):
 
     def _before_opening(self, epoch: int) -> int:
         self._processes.open(epoch)
+        if self.job and not self.job.progress.position:
+            self._order.note_opening(epoch)
         return self._loader_states.open(epoch) if self._loader_states else 0
 
     def _fix_options(self, job: TrainerAdapter) -> None:
@@ -146,6 +150,7 @@ class FitLoop(_FitLoop):
             self._combined_loader, self.max_batches, trainer.global_rank
         )
         own["processes"] = self._processes
+        own["order"] = self._order = OneOrder(loader)
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
             own["loaders"] = self._loader_states = LoaderStates(
                 self._combined_loader, self.trainer_state

@@ -8,7 +8,7 @@ from copy import deepcopy
 from itertools import chain, cycle, islice, takewhile
 from typing import Any, NamedTuple, cast
 
-from torch.utils.data import BatchSampler
+from torch.utils.data import BatchSampler, DistributedSampler
 
 from cotune.core.errors import InputError
 from cotune.torch import contents, dealing
@@ -152,6 +152,10 @@ class Batches(Source[Batch]):
         except (TypeError, NotImplementedError):
             return None
         return -(-batches // self.workers) if self._dealt else batches
+
+    def split_by(self, sampler: DistributedSampler[Any]) -> None:
+        """Before the first step of one worker, whose trainer has only now added that sampler."""
+        self._splitter, self._split = sampler, Split(self._indexed, self._sharded, sampler)
 
     def cut(self, items: Iterator[Any], reads_on: bool) -> Iterator[Any]:
         """Ends them at the loader's length. If it `reads_on`, a loader that ends there does end."""
