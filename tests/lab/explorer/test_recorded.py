@@ -11,8 +11,9 @@ from tests.lab.explorer.test_open_bugs import fails
 from tests.lab.explorer.test_schedules import PINNED_LATER
 
 SCHEDULES = read_schedules(Path(__file__).with_name("schedules.jsonl"))
-# Another message gives other delays, which could hide a race. So each runs with several.
-DELAYS = range(3)
+# Another message gives other delays, which could hide a race. So each runs with several sets, and
+# one that is known to fail with many, until it does.
+SETS, SETS_IF_OPEN = 3, 40
 
 
 def seeds(text):
@@ -21,10 +22,11 @@ def seeds(text):
 
 # By the one breach that each may have, those that still fail.
 OPEN = {
+    "began behind rank": seeds("7301741"),
     "but only stashed": seeds(
-        """6014081 6020009 6104014 6910073 6928009 6929048 6932051 6941024 6941043
-        6947011 6954325 6955040 6956293 6956369 6959038 6960043 6960053 6960347 7300538 7301135
-        7301291"""
+        """6014081 6020009 6104014 6910073 6913036 6928009 6929048 6932051 6941024
+        6941043 6942070 6947011 6954325 6955040 6956293 6956369 6959038 6960043 6960053 6960347
+        7300193 7300538 7301135 7301291"""
     ),
     "did steps|began behind": seeds("6955021"),
     "job's end|did not end": seeds("6931036 6931045 6954144 7301276"),
@@ -33,7 +35,7 @@ KNOWN = {seed: breach for breach, its in OPEN.items() for seed in its}
 
 
 def breaches_of(schedule):
-    for delays in DELAYS:
+    for delays in range(SETS_IF_OPEN if schedule.seed in KNOWN else SETS):
         if breaches := replay(schedule, PINNED_LATER, delays).breaches:
             return breaches
     return []
