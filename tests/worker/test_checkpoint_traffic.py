@@ -169,7 +169,7 @@ def test_a_damaged_copy_from_a_peer_is_passed_over():
     assert set(restore_all(corrupt=[7])) == {0, 7, 8, 9}
 
 
-def restore_on_one_machine():
+def restore_on_one_machine(in_a_row=False):
     """What each of three workers gets of the largest shard, which only the first may read."""
 
     async def read(index):
@@ -184,6 +184,7 @@ def restore_on_one_machine():
         relays[0].start([None], read, (), None, machine=range(3))
         for relay in relays[1:]:
             relay.start([source], None, (), None, machine=range(3))
+            source = Source(relay.listen()) if in_a_row else source
         try:
             return [await relay.get(0) for relay in relays]
         finally:
@@ -194,8 +195,12 @@ def restore_on_one_machine():
     return asyncio.run(main())
 
 
-def test_a_machine_holds_a_shard_once_and_no_worker_sees_anothers_writes():
-    shards = restore_on_one_machine()
+@pytest.mark.parametrize("in_a_row", [False, True])
+def test_a_machine_holds_a_shard_once_and_no_worker_sees_anothers_writes(monkeypatch, in_a_row):
+    made, create = [], Segment.create
+    monkeypatch.setattr(Segment, "create", lambda size: made.append(size) or create(size))
+    shards = restore_on_one_machine(in_a_row)
+    assert len(made) == 1
     assert all(isinstance(each.obj, SharedPages) for each in shards)
     for rank, shard in enumerate(shards):
         shard[0] = rank

@@ -85,6 +85,10 @@ class OptimizerPart:
         if isinstance(self._before, Undo):
             self._before.copy_state(earlier)
 
+    @property
+    def is_uncommitted(self) -> bool:
+        return bool(self._before)
+
     def commit_update(self) -> None:
         self._before = None
 

@@ -87,6 +87,10 @@ class ShardedOptimizer:
     def moment(self, name: str) -> Copy | None:
         return self._state.unwritten(name, self._optimizer.state) if self._state else None
 
+    def drop_writes(self) -> None:
+        if self._state:
+            self._state.drop_writes()
+
     def lasting_state(self) -> Earlier | None:
         return self._state.lasting(self._optimizer.state) if self._state else None
 

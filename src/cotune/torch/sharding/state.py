@@ -169,7 +169,7 @@ class SharedState:
     def commit(self, states: States, begun: Iterable[int]) -> None:
         """`begun` are the `fresh` parameters that now have a state."""
         self._committed = 1 - self._committed
-        self._window.show(self._segment, self._committed * len(self._window.bytes))
+        self.drop_writes()
         for index in sorted({*self._foreign, *begun}, reverse=True):  # In the model's order.
             state, key = states.setdefault(self._parameters[index], {}), id(self._parameters[index])
             self._unmapped.discard(index)
@@ -188,6 +188,10 @@ class SharedState:
                 mapped.tensors[key] = state[name]
                 mapped.addresses.append(address(view))
         self._foreign = {}
+
+    def drop_writes(self) -> None:
+        """The script's tensors then show just the committed half."""
+        self._window.show(self._segment, self._committed * len(self._window.bytes))
 
     def _open_window(self) -> None:
         self._window = Window(len(self._segment.bytes) // 2)

@@ -116,6 +116,16 @@ class Sharding:
         # For the hash after a summed step. It is shared out if the update was.
         self.spread: Spread = cores.each
 
+    def let_go(self) -> None:
+        """After `end`, and before a load. No later generation could take that memory over."""
+        self._left = None
+        self.mapped.let_go()
+
+    def drop_writes(self) -> None:
+        """What this worker has written over the shared state. Load the optimizer's next."""
+        if sharded := self._sharded or (self._left and self._left.sharded):
+            sharded.drop_writes()
+
     def unwritten(self) -> Copy | None:
         """What the model holds, where that stays as it is until the end of the next step."""
         shown = self.mapped.unwritten() if self._weights else None

@@ -48,6 +48,8 @@ from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sendi
 
 # The tallies of all such settings are laid out alike.
 _ANY_STREAMING = Setting(1, 1, landing="split")
+# So many roundings of a gradient to bfloat16 add under 1% to its size in noise.
+_MOST_ROUNDINGS = 8
 
 _log = logging.getLogger(__name__)
 
@@ -92,6 +94,7 @@ class Streamed:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
         self._sharding.take_back()
+        self._sharding.let_go()
         self._drop_weights()
         self._is_apart, self._counters = False, _Counters()
         parameters = self._learner.gradients.parameters
@@ -113,6 +116,8 @@ class Streamed:
         self._bounded: Tensor | None = None
         # The last step was taken back, so its late pieces must not land.
         self._was_void = False
+        # The machine was to share the update under way, and this worker has made all of it.
+        self._has_stepped_alone = False
 
     def close(self) -> None:
         self._bounds.cancel()
@@ -120,7 +125,11 @@ class Streamed:
     def open(self, setting: Setting) -> int:
         has_company = self._learner.assignment.has_company(self._learner.rank)
         self._learner.gradients.add_up_in_segment()
-        return self._learner.begin(setting, halved=has_company, by_tiles=has_company)
+        passes = self._learner.begin(setting, halved=has_company, by_tiles=has_company)
+        # One that stands in for lost workers must need no more memory than it did.
+        stands_in = setting.accumulation == 1 and passes <= _MOST_ROUNDINGS
+        self._learner.gradients.rounds_each_pass = stands_in
+        return passes
 
     def start(self) -> None:
         """As a generation starts, once its `Sharding` has."""
@@ -547,6 +556,9 @@ class Streamed:
 
     def _forget_update(self) -> None:
         self._sharding.take_back()
+        if self._has_stepped_alone and self._learner.optimizer_part.is_uncommitted:
+            self._sharding.drop_writes()  # First, or it would hold both states at once.
+        self._has_stepped_alone = False
         if self._learner.optimizer_part.take_update_back():
             self._learner.updater.reset()
             self._bounded = None
@@ -689,7 +701,8 @@ class Streamed:
             if is_whole or weights.update_in_shards(step_into):
                 return not is_whole
             weights.begin_update()
-            learner.optimizer_part.copy_state()
+            learner.optimizer_part.copy_state(self._sharding.lasting_state())
+            self._has_stepped_alone = True
             return False
 
         pod = PodUpdate(count, norm, matching, step_sharded)

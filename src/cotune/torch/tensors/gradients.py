@@ -100,6 +100,8 @@ class Gradients:
         self.used = np.zeros(len(named), np.float32)
         # Of each parameter's part of this worker's sum.
         self._squares, self._is_large = np.zeros(len(named)), self._total_memory.is_large
+        # In this step a shared sum's part is added up in bfloat16, which takes half the memory.
+        self.rounds_each_pass = False
         # What a gradient is multiplied by as it is taken.
         self.weight = 1.0
         # It is given the gradients once they have been added, by index, and may keep them.
@@ -193,7 +195,7 @@ class Gradients:
             self.bf16.make_ready(halved)
         self.used[:] = self._squares[:] = self._final = 0
         self._waiting.clear()
-        self._in_step = True
+        self._in_step, self.rounds_each_pass = True, False
 
     @contextmanager
     def backward_pass(
@@ -203,7 +205,8 @@ class Gradients:
         self._refuse_strays()
         self._put_takers_last()
         comes_in_parts = not last or self._arrives_whole is False
-        if self.is_halved and comes_in_parts:  # So that it is rounded only once.
+        is_rounded_once = not (self.rounds_each_pass and self.shared)
+        if self.is_halved and comes_in_parts and is_rounded_once:
             self._own_views = self._local_views if self.shared else self._summed_views
             if self.shared and self._is_large:
                 self.bf16.make_ready(halved=False)

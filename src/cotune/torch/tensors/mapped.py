@@ -45,6 +45,12 @@ class Mapped:
         if prefaults:
             window.prefault()
 
+    def let_go(self) -> None:
+        """The model's values move to this worker's own memory, so the machine's can be freed."""
+        if shown := self.unwritten():
+            self.shows_shared = False
+            self.show(shown)
+
     def hold_own(self) -> tuple[Copy, Copy] | None:
         """Moves them to this worker's own memory. Returns that, and another copy to `exchange`."""
         if not (Window.can_exchange() and (window := self._open())):

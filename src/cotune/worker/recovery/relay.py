@@ -187,10 +187,14 @@ class Relay:
             raise
         if header.segment:
             try:
-                return SharedPages.of(Segment.open(header.segment), header.size)
+                segment = Segment.open(header.segment)
+                data = SharedPages.of(segment, header.size)
             except OSError:
                 self._may_map = False
                 raise
+            if self._keeps(index):  # So that those who ask this worker map it too.
+                self._segments[index] = segment, data
+            return data
         rest = data = await self.room_for(index, header.size)
         if header.resumes and known:
             data[: len(known)], rest = known, data[len(known) :]
