@@ -21,6 +21,21 @@ Another: that every adapter can lie beside its base. PiSSA and OLoRA take their 
 An export with PEFT's names and no config, as of a checkpoint from before 0.6.0, still gave a random model once a config was copied in. Another name for its file would have broken the documented `load_state_dict`.
 So it gets an `adapter_config.json` of no known type, on which `from_pretrained` fails with the remedy. That needs PEFT to be installed where it is loaded. Prompt and prefix tuning now lie beside their base, as PEFT only copies their table.
 
+## The folder is that of the step
+
+The description from the job's start went stale: a classifier sets `problem_type` in its first pass.
+
+| option | what happens |
+| --- | --- |
+| call the model's `save_pretrained` for each header | it writes only on rank 0, may meet the other ranks, and needs a disk while a signal waits |
+| describe all again when something changes | the tokenizer is saved and compressed again, most likely in a signal's save |
+| **keep the first description, and put each changed configuration's text in the header** | no disk, and 0.6.0 still reads the checkpoint |
+
+Only the last was built. The tokenizer and the adapter's configuration stay as they were at the start.
+
+A wrong guess: that a `tokenizer_config.json` that cannot load is the way to bar an empty vocabulary. `AutoPeftModel` loads the tokenizer whenever that file exists, so it is `tokenizer.json`.
+Of 25 kinds of model, 23 then failed with its words, and the other two with errors of their own.
+
 ## Terms
 
 Narrowing the settings in the controller alone would have been a few lines. It cannot widen them, which is what advice asks for: the lead refuses what its own spec forbids, and a tolerance turns on

@@ -1,5 +1,6 @@
 """An export of a Hugging Face model opens in a process that knows nothing of cotune."""
 
+import json
 import subprocess
 import sys
 
@@ -13,7 +14,8 @@ import transformers
 
 from cotune.accelerate import Accelerator
 from cotune.lightning import Trainer as LightningTrainer
-from cotune.torch import Job, assembly
+from cotune.torch import Job
+from cotune.torch.checkpoint import pretrained
 from cotune.transformers import Trainer
 from tests.pytorch import hosting
 from tests.pytorch.test_transformers import GPT2, texts
@@ -166,7 +168,7 @@ def test_a_prompt_lies_beside_its_base(tmp_path, kind):
 
 
 def test_an_adapter_from_before_exports_had_configs_gives_no_random_model(tmp_path, monkeypatch):
-    monkeypatch.setattr(assembly, "describe", lambda *_: b"")
+    monkeypatch.setattr(pretrained.Description, "tree", lambda *_: {})
     base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
     by_job(model := peft.get_peft_model(base, peft.LoraConfig(**LORA)), tmp_path)
     model.load_state_dict(safetensors.torch.load_file(tmp_path / "model.safetensors"))
@@ -181,11 +183,14 @@ def test_an_adapter_that_peft_computes_gets_no_config_and_still_trains(tmp_path,
     require_no_random_model(tmp_path)
 
 
-@pytest.mark.parametrize("case", ["pissa", "olora", "two", "another later"])
+@pytest.mark.parametrize("case", ["pissa", "olora", "two", "another later", "repeats"])
 def test_adapters_that_from_pretrained_would_get_wrong_are_exported_as_trained(tmp_path, case):
     first = case if case in ("pissa", "olora") else True
     base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
-    model = peft.get_peft_model(base, peft.LoraConfig(**LORA, init_lora_weights=first))
+    given = {"layer_replication": [[0, 1], [0, 1]]} if case == "repeats" else {}
+    base = base.transformer if given else base
+    lora = peft.LoraConfig(**given or LORA, init_lora_weights=first)
+    model = peft.get_peft_model(base, lora)
     if case == "two":
         model.add_adapter("other", ADAPTERS["lora"])
     job = Job(model, torch.optim.Adam(model.parameters()), loader(), epochs=1)
@@ -197,3 +202,95 @@ def test_adapters_that_from_pretrained_would_get_wrong_are_exported_as_trained(t
     require_no_random_model(tmp_path)
     exported = safetensors.torch.load_file(tmp_path / "model.safetensors")
     torch.testing.assert_close(exported, dict(model.state_dict()), rtol=0, atol=0)
+
+
+def gpt2(kind="GPT2LMHeadModel", **given):
+    return getattr(transformers, kind)(transformers.GPT2Config(**GPT2 | given))
+
+
+def idle_job(model, **options):
+    return Job(model, torch.optim.Adam(model.parameters()), loader(), epochs=1, **options)
+
+
+def test_the_configurations_are_those_of_the_step_even_after_a_relaunch(tmp_path):
+    model = gpt2("GPT2ForSequenceClassification", num_labels=1)
+    job = idle_job(model)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch["input_ids"], labels=torch.ones(4)).loss, count=1)
+        step.commit()
+    job.export(tmp_path / "first")
+    model.save_pretrained(tmp_path / "stock")
+    again = idle_job(gpt2("GPT2ForSequenceClassification", num_labels=1), resume=tmp_path / "first")
+    assert not [*again.steps()]
+    again.export(tmp_path / "again")
+    (text,) = {it.read_text() for it in tmp_path.glob("*/config.json")}
+    assert json.loads(text)["problem_type"] == "regression"
+
+
+def test_a_later_configuration_needs_no_disk_and_costs_no_checkpoint(tmp_path, monkeypatch):
+    job = idle_job(model := gpt2(), tokenizer=tokenizer())
+    monkeypatch.delattr(pretrained.tempfile, "TemporaryDirectory")
+    model.generation_config = transformers.GenerationConfig(max_new_tokens=7)
+    job.export(tmp_path)
+    model.config.note = object()
+    job.export(tmp_path)
+    assert transformers.GenerationConfig.from_pretrained(tmp_path).max_new_tokens == 7
+
+
+def test_an_export_has_the_collators_tokenizer(tmp_path):
+    collator = transformers.DataCollatorForLanguageModeling(tokenizer(), mlm=False)
+    arguments = transformers.TrainingArguments(tmp_path / "out", use_cpu=True, max_steps=1)
+    with hosting.ticket(tmp_path):
+        trainer = Trainer(gpt2(), arguments, collator, [{"input_ids": [1, 2, 3]}] * 8)
+        trainer.train()
+        trainer.job.export(tmp_path / "export")
+    assert transformers.AutoTokenizer.from_pretrained(tmp_path / "export").encode("b a") == [2, 1]
+
+
+def test_an_export_with_no_tokenizer_gives_no_empty_one_and_spares_the_scripts(tmp_path):
+    (job := idle_job(gpt2())).export(tmp_path)
+    with pytest.raises(Exception, match="this export has no tokenizer"):
+        transformers.AutoTokenizer.from_pretrained(tmp_path)
+    tokenizer().save_pretrained(tmp_path)
+    job.export(tmp_path)
+    assert transformers.AutoTokenizer.from_pretrained(tmp_path).encode("b a") == [2, 1]
+
+
+@pytest.mark.parametrize("name", ["mlp", "transformer", "model", "weight"])
+def test_an_adapters_name_takes_nothing_out_of_the_base(tmp_path, name):
+    bare = (base := gpt2()).state_dict()
+    lora = peft.LoraConfig(**LORA, modules_to_save=["ln_f"], trainable_token_indices=[1])
+    idle_job(peft.get_peft_model(base, lora, adapter_name=name)).export(tmp_path)
+    exported = safetensors.torch.load_file(tmp_path / "model.safetensors")
+    torch.testing.assert_close(exported, bare, rtol=0, atol=0)
+
+
+def test_an_adapter_with_no_task_is_described_as_peft_would(tmp_path):
+    gpt2().save_pretrained(tmp_path / "base")
+    base = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(base, peft.LoraConfig(fan_in_fan_out=True, init_lora_weights=False))
+    idle_job(model).export(tmp_path / "export")
+    model.save_pretrained(tmp_path / "stock")
+    assert len({it.read_text() for it in tmp_path.glob("*/adapter_config.json")}) == 1
+    loaded, tokens = peft.AutoPeftModel.from_pretrained(tmp_path / "export"), torch.tensor([[2]])
+    torch.testing.assert_close(loaded(tokens).logits, model.eval()(tokens).logits)
+
+
+def test_an_export_has_the_models_own_code(tmp_path, monkeypatch):
+    code = "import transformers\nclass Tiny(transformers.GPT2LMHeadModel): pass\n"
+    (tmp_path / "modeling_tiny.py").write_text(code)
+    monkeypatch.syspath_prepend(tmp_path)
+    (kind := __import__("modeling_tiny").Tiny).register_for_auto_class("AutoModelForCausalLM")
+    idle_job(model := kind(transformers.GPT2Config(**GPT2))).export(tmp_path / "export")
+    model.save_pretrained(tmp_path / "stock")
+    for name in "config.json", "modeling_tiny.py":
+        assert (tmp_path / "export" / name).read_text() == (tmp_path / "stock" / name).read_text()
+
+
+def test_an_adapter_that_hides_the_layer_it_wraps_gives_no_random_model(tmp_path):
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "vocab_size": 8}
+    base = transformers.LlamaForCausalLM(transformers.LlamaConfig(num_hidden_layers=1, **sizes))
+    adapter = peft.AdaptionPromptConfig(adapter_layers=1, adapter_len=2, task_type="CAUSAL_LM")
+    idle_job(peft.get_peft_model(base, adapter)).export(tmp_path)
+    require_no_random_model(tmp_path)

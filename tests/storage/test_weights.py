@@ -12,6 +12,7 @@ from cotune.storage.checkpoints.weights import (
 )
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.pod_shards import Pods, PodShards
+from cotune.torch.checkpoint.trees import as_tensor
 
 
 @pytest.mark.parametrize(
@@ -48,3 +49,16 @@ def test_a_job_cannot_name_a_file_outside_its_export(name):
     shard = as_safetensors({PRETRAINED: {"dtype": "U8", "shape": [len(packed)], "data": packed}})
     with pytest.raises(CotuneError, match="cannot be made out"):
         model_files([shard])
+
+
+@pytest.mark.parametrize("case", ["repeats layers", "lacks a layer"])
+def test_what_0_6_0_described_wrongly_is_exported_whole(case):
+    model = {"base_model.model.mlp.base_layer.weight": torch.ones(2)}
+    repeats = case == "repeats layers"
+    adapter = b'{"layer_replication": [[0, 1]]}' if repeats else b"{}"
+    names = {"model.safetensors": {"mlp.weight": min(model)} if repeats else {}}
+    told = Pretrained({"config.json": b"{}", "adapter_config.json": adapter}, names, {*model})
+    tree = {"parts": {"model": model}, PRETRAINED: as_tensor(told.pack())}
+    files = model_files([snapshots.pack(tree)])
+    assert "config.json" not in files
+    torch.testing.assert_close(safetensors.torch.load(files["model.safetensors"]), model)

@@ -15,7 +15,7 @@ from cotune.core.jobs import JobSpec
 from cotune.core.terms import Limits, decide_terms
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
-from cotune.torch.checkpoint.pretrained import describe
+from cotune.torch.checkpoint.pretrained import Description
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.state import TRAINERS, Stateful, TrainingState
@@ -112,7 +112,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         PassingBuffers(model, buffers),
         options.keep,
         Slices(gradients.parameters, pod.place, pod.size, foreign, present) if pod else None,
-        describe(model, options.tokenizer),
+        Description(model, options.tokenizer),
     )
     learner = Learner(
         rank=rank,

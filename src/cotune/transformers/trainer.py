@@ -55,7 +55,7 @@ class Trainer(transformers.Trainer):
             refuse("FSDP", getattr(given, "fsdp", None), WHOLE_MODEL)
         seal_own_groups()
         super().__init__(*args, **kwargs)
-        self._job_options = DEFAULTS | {"tokenizer": self.processing_class} | dict(cotune or {})
+        self._job_options = DEFAULTS | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)
 
     def log(self, logs: dict[str, float], *args: Any, **kwargs: Any) -> None:
@@ -104,7 +104,10 @@ class Trainer(transformers.Trainer):
         # Autocast and compilation. A model that is prepared once is never wrapped in DDP.
         model = self.accelerator.prepare_model(self.model, evaluation_mode=True)
         super()._prepare_for_training(max_steps, train_dataloader, None)
-        self._loop = Loop(self, model, train_dataloader, self._job_options, resume_from_checkpoint)
+        if (tokenizer := self.processing_class) is None:  # As `save_model` chooses it.
+            tokenizer = getattr(self.data_collator, "tokenizer", None)
+        options = {"tokenizer": tokenizer} | self._job_options
+        self._loop = Loop(self, model, train_dataloader, options, resume_from_checkpoint)
         self.job = self._loop.job
         self._loop.join(self._held)
         return model, train_dataloader

@@ -5,6 +5,7 @@ import re
 import zlib
 from collections.abc import Iterable, Mapping
 from math import prod
+from pathlib import PurePosixPath
 from typing import Annotated, Any
 
 import msgspec
@@ -13,11 +14,14 @@ import safetensors
 
 from cotune.core.errors import CotuneError
 
-MODEL_FILE = "model.safetensors"
+MODEL_FILE, CONFIG_FILE = "model.safetensors", "config.json"
+TOKENIZER_FILE = "tokenizer_config.json"
 MODEL_PREFIX = "parts.model."
 HEADER = "header"
 OWN = "own/"
 PRETRAINED = "pretrained"
+# JSON in the header. For each of those that has changed since: its checksum, and its text now.
+REVISED = "revised files"
 _PRETRAINED_BYTES = 1_000_000_000
 # In a shard's metadata. Shards fit together only if it is the same in all that have it.
 LAYOUT = "layout"
@@ -36,6 +40,11 @@ _NOT_PRETRAINED = {
     "adapter_config.json": b'{"peft_type": "none: wrap the model as its script does, and then '
     b'load model.safetensors with load_state_dict"}'
 }
+# Given a config alone, transformers makes a tokenizer with no words. It fails on this instead.
+NO_TOKENIZER = (
+    b'{"version": "none, as this export has no tokenizer: load the one that your script does, or '
+    b'pass it to the job as `tokenizer`", "added_tokens": []}'
+)
 
 _REALS = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _TYPE_NAMES = {"bool": "BOOL", "bfloat16": "BF16", "uint8": "U8", "complex64": "C64"}
@@ -84,11 +93,12 @@ def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
         if packed := tensors.pop(PRETRAINED, None):
             plain = zlib.decompressobj().decompress(packed["data"], _PRETRAINED_BYTES)
             told = msgspec.msgpack.decode(plain, type=Pretrained)
-        if not (model := _model(tensors)):
+        header = tensors.pop(HEADER, None)
+        state = json.loads(bytes(header["data"]))["state"] if header else {}
+        if not (model := _model(state, tensors)):
             return {}
-        named = {old for names in told.weights.values() for old in names.values()}
-        if not named <= model.keys() <= told.names:
-            told = Pretrained()  # The script has changed its model's form since it began.
+        if not _describes(told, model):
+            told = Pretrained()
         if not told.files and any(map(_PEFTS_NAME.search, model)):
             told = Pretrained(_NOT_PRETRAINED)
         weights = {
@@ -96,7 +106,9 @@ def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
             for file, names in told.weights.items()
         }
         weights.setdefault(MODEL_FILE, model)
-        return told.files | {file: as_safetensors(its) for file, its in weights.items()}
+        return _texts(told.files, state) | {
+            file: as_safetensors(its) for file, its in weights.items()
+        }
     except (
         ValueError,
         LookupError,
@@ -108,16 +120,38 @@ def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
         raise CotuneError(f"the checkpoint's header cannot be made out: {error!r:.200}") from error
 
 
-def _model(tensors: dict[str, Any]) -> dict[str, Any]:
-    header = tensors.pop(HEADER, None)
-    state = json.loads(bytes(header["data"]))["state"] if header else {}
+def _describes(told: Pretrained, model: Mapping[str, Any]) -> bool:
+    named = {old for names in told.weights.values() for old in names.values()}
+    if not named <= model.keys() <= told.names:
+        return False  # The script has changed its model's form since it began.
+    # 0.6.0 let layers be repeated twice, and left out those that were named like the adapter.
+    adapters = (it for file, it in told.files.items() if file.endswith("adapter_config.json"))
+    if any(json.loads(it).get("layer_replication") for it in adapters):
+        return False
+    return not any(name.endswith(".base_layer.weight") for name in model.keys() - named)
+
+
+def _texts(first: Mapping[str, bytes], state: Mapping[str, Any]) -> dict[str, bytes]:
+    files = dict(first)
+    revised = json.loads(dict(state.get("dict", ())).get(REVISED, "{}"))
+    for file, (checksum, text) in revised.items():
+        if file in first and zlib.crc32(first[file]) == checksum:
+            files[file] = text.encode()
+    for path in map(PurePosixPath, first):
+        reads_words = path.name == CONFIG_FILE and b'"vocab_size"' in first[str(path)]
+        if reads_words and str(path.with_name(TOKENIZER_FILE)) not in first:
+            files.setdefault(str(path.with_name("tokenizer.json")), NO_TOKENIZER)
+    return files
+
+
+def _model(state: Mapping[str, Any], tensors: dict[str, Any]) -> dict[str, Any]:
     tensors = _settled(tensors, dict(_items_of(state).get(UNSETTLED, {}).get("dict", ())))
     if table := _items_of(state).get(SLICES):
         sharded = _items_of(_items_of(table)["tensors"])
         if sharded and not any(map(_PIECE.match, tensors)):
             return {}
         tensors = _joined(tensors, sharded)
-    if any(map(str.isdigit, tensors)) and header:
+    if any(map(str.isdigit, tensors)) and state:
         model = _model_of_format_1(state, tensors)
     else:
         model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}

@@ -34,8 +34,10 @@ from cotune.storage.checkpoints.weights import (
     LAYOUT,
     MODEL_FILE,
     MODEL_PREFIX,
+    NO_TOKENIZER,
     OWN,
     SLICES,
+    TOKENIZER_FILE,
     model_files,
     safetensors_parts,
 )
@@ -307,6 +309,9 @@ def write_folder(
     by_owner = {f"rank-{rank}": own} | {f"pod-{pod}": its for pod, its in of_pods.items()}
     partial = folder / f"{rank}-{os.getpid()}.partial"
     files = model_files([shared]) or {MODEL_FILE: b""}
+    for name in [name for name, its in files.items() if its == NO_TOKENIZER]:
+        if (path := folder / name).exists() or path.with_name(TOKENIZER_FILE).exists():
+            del files[name]  # The script has saved its own there.
     for path, content in (
         *((folder / f"{owner}-step-{step}.shard", its) for owner, its in by_owner.items()),
         (folder / "0.shard", shared),

@@ -13,7 +13,6 @@ from torch import Tensor
 from cotune.collective import cores
 from cotune.core.drift import Drift
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints.weights import PRETRAINED
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
@@ -32,12 +31,13 @@ from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.checkpoint.parts import PassingBuffers, require_same_order
 from cotune.torch.checkpoint.pod_shards import PodShards
+from cotune.torch.checkpoint.pretrained import Description
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.replicas import OWN_NAME
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
-from cotune.torch.checkpoint.trees import as_tensor, with_factories
+from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
 from cotune.torch.update.risen_loss import RisenLoss
 from cotune.torch.update.second_pass import SecondPass
@@ -168,9 +168,9 @@ class TrainingState:
         rank: int,
         recipe: Recipe,
         buffers: PassingBuffers,
-        keep: Collection[str] = (),
-        slices: Slices | None = None,
-        pretrained: bytes = b"",
+        keep: Collection[str],
+        slices: Slices | None,
+        description: Description,
     ) -> None:
         if clash := extra.keys() & RESERVED:
             raise InputError(
@@ -220,7 +220,7 @@ class TrainingState:
         self.origin: snapshots.Spilled | None = None
         self.stage = recipe.stages[-1] if recipe.stages else None
         self.slices = slices or Slices(())
-        self._for_exports = {PRETRAINED: as_tensor(pretrained)} if pretrained else {}
+        self._description = description
         self._buffers: Stateful = buffers
         self._recipe, self._parameters = recipe, weights
         self._admit_buffers, self.confirm_recipe = buffers.admit, recipe.confirm
@@ -274,7 +274,7 @@ class TrainingState:
         tree = self._tree() | self.average.tree() | ({"stream": stream} if stream else {})
         tree |= (self.pod_shards.header(tree) if apart else {}) | self.slices.header(tree)
         if with_header:
-            tree |= {"digests": self.extra.digests(), **self._for_exports}
+            tree |= {"digests": self.extra.digests(), **self._description.tree(self.progress.step)}
         return tree
 
     def too_large(self) -> dict[str, int]:
@@ -490,6 +490,7 @@ class TrainingState:
         if self.awaits_script and progress.step == self.progress.step:  # It has kept its objects.
             progress.owes_evaluation = self.progress.owes_evaluation
         self.progress = progress
+        self._description.load(tree)
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
         return tree.get("stream")
