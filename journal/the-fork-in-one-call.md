@@ -13,6 +13,8 @@
 
 No native library's hook runs in the worker. Without the module or without seccomp there is no fork.
 
+Forking a process that has only imported PyTorch took 10.5, 11.3 and 8.8 ms, against 17.0, 21.3 and 17.1 before (medians of 40, in turns, on a busy machine). Holding four signals back takes 5 to 8 µs, twice in each twinned step.
+
 ## Options
 
 Only the chosen ones were built. The others were turned down by reading.

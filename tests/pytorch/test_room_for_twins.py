@@ -20,13 +20,13 @@ def landings(spec):
     return {it.landing for it in spec.offered if it.kind.repeats_compute}
 
 
-def lack(monkeypatch, free, optimizer=torch.optim.AdamW, has_stepped=False, frozen=0):
+def lack(monkeypatch, free, optimizer=torch.optim.AdamW, opening=2 * COPY, frozen=0):
     """The worker has taken two copies of its weights so far. `free` and `frozen` are in copies."""
     model = torch.nn.ParameterList([torch.empty(COPY // 4), torch.empty(frozen * COPY // 4)])
     optimizer = optimizer([model[0]], 0.1)
     monkeypatch.setattr(room, "peak_bytes", lambda: 2 * COPY)
     monkeypatch.setattr(room, "_limits", lambda: [((2 + free) * COPY, 2 * COPY)])
-    return room.lack_of_memory(1, Gradients(model, optimizer), optimizer, 2, has_stepped)
+    return room.lack_of_memory(1, Gradients(model, optimizer), optimizer, 2, opening)
 
 
 @pytest.fixture
@@ -42,7 +42,9 @@ def test_all_that_is_yet_to_come_is_counted(monkeypatch):
     assert lack(monkeypatch, 17.9) == room.NO_MEMORY and not lack(monkeypatch, 18.1)
     assert lack(monkeypatch, 18.1, frozen=1)
     assert not lack(monkeypatch, 11.1, torch.optim.SGD)
-    assert lack(monkeypatch, 7.9, has_stepped=True) and not lack(monkeypatch, 8.1, has_stepped=True)
+    assert lack(monkeypatch, 7.9, opening=None) and not lack(monkeypatch, 8.1, opening=None)
+    # Of the first step's two copies of the gradient, it has taken one already.
+    assert lack(monkeypatch, 15.4, opening=COPY) and not lack(monkeypatch, 15.6, opening=COPY)
 
 
 def test_no_twin_comes_near_a_limit_that_ends_the_whole_container(monkeypatch, cgroup):

@@ -14,7 +14,7 @@ from cotune.torch.tensors.gradients import Gradients
 
 # A twin may come to take this many times its worker's memory, and is then forked anew.
 GROWTH = 1.5
-# Copies of the gradient that a worker's first sum adds to it.
+# Copies of the gradient that a worker's first step adds to it.
 _SUMS = 2
 # So many times the need must be free where running out would end the worker too.
 _MARGIN = 2
@@ -44,16 +44,19 @@ def peak_bytes() -> int:
 
 
 def lack_of_memory(
-    twins: int, gradients: Gradients, optimizer: Optimizer, workers: int, has_stepped: bool
+    twins: int, gradients: Gradients, optimizer: Optimizer, workers: int, opening: int | None
 ) -> str:
     """Why this worker cannot have so many more twins. Empty if it can.
 
     All else that is in use may be workers which fork as many just now, one for each core.
+    `opening` is its peak before the job, or None once it has taken a step.
     """
     gradient, peak = 4 * gradients.packing.size, peak_bytes()
     moments = _moments(optimizer) * gradient
     # What a worker has yet to take, and its twins with it.
-    coming = 0 if has_stepped else _SUMS * gradient + moments * (not optimizer.state)
+    coming = 0
+    if opening is not None:
+        coming = max(opening + _SUMS * gradient + moments - peak, moments * (not optimizer.state))
     # A save copies the state once on a machine. Each worker has a lane, and its twins' weights.
     save = gradient + moments + sum(it.numel() * it.element_size() for it in gradients.frozen)
     margin = _MARGIN if _ends_whole_group() else 1

@@ -60,6 +60,7 @@ class Twins:
         # Steps: this worker's first, and the last for which it was denied a twin.
         self._first_step: int | None = None
         self._denied_at = -2
+        self._opening_bytes = room.peak_bytes()
         # The twins serve only the step that this describes.
         self._due: object = None
         self._order: Order | None = None
@@ -191,11 +192,12 @@ class Twins:
         new = self._learner.assignment.predicts
         count = sum(it not in self._forked or self._forked[it].is_new for it in new)
         has_stepped = self._first_step not in (None, self._learner.state.progress.step)
-        if lack_of_memory(self._learner, count, has_stepped):
+        given = self._learner, count, None if has_stepped else self._opening_bytes
+        if _lack_of_memory(*given):
             while self._killed:
                 if copy := self._killed.popitem()[1]:
                     copy.await_end(_PATIENCE_S)
-            if why := lack_of_memory(self._learner, count, has_stepped):
+            if why := _lack_of_memory(*given):
                 self._deny(why)
                 return False
         return True
@@ -251,6 +253,11 @@ class Twins:
         self.trouble = why or self.trouble
 
 
-def lack_of_memory(learner: Learner[Any], twins: int = 1, has_stepped: bool = False) -> str:
+def lack_of_memory(learner: Learner[Any]) -> str:
+    """Why a job that has yet to begin could not have one twin. Empty if it could."""
+    return _lack_of_memory(learner, 1, room.peak_bytes())
+
+
+def _lack_of_memory(learner: Learner[Any], twins: int, opening: int | None) -> str:
     optimizer = learner.updater.schedule.optimizer
-    return room.lack_of_memory(twins, learner.gradients, optimizer, learner.workers, has_stepped)
+    return room.lack_of_memory(twins, learner.gradients, optimizer, learner.workers, opening)
