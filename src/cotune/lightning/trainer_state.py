@@ -22,15 +22,17 @@ from cotune.torch.adapter import has_own_hook
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.parts import ModelPart
 from cotune.torch.holding import copied, is_same
-from cotune.torch.tensors.memory import address
+from cotune.torch.tensors.memory import address, is_sharded
 from cotune.torch.tools import swapped
 
 FORMAT = 2
 # A tensor that the job saves anyway stands in the checkpoint as {_HELD: its name}.
-_HELD = "the job's tensor"
+_HELD, _SHARDED = "the job's tensor", "a sharded tensor"
 _GIVEN = "hyper_parameters", "hparams_type"
 # These need no copy, or get theirs item by item.
 _PLAIN = {dict, OrderedDict, list, str, int, float, bool, type(None)}
+# As a pickle names that class.
+_DTENSOR = b"torch.distributed.tensor\nDTensor\n"
 
 
 class SavedTrainerState:
@@ -274,7 +276,14 @@ class SavedTrainerState:
             name = isinstance(value, Tensor) and names.get(_place(value))
             return {_HELD: name} if name else value
 
-        plain, pickled = {}, {}
+        def lift(value: Any) -> Any:
+            """A pickle comes from one rank, but each has its own shard to save."""
+            if not (isinstance(value, Tensor) and is_sharded(value)):
+                return value
+            sharded.append(value)
+            return {_SHARDED: len(sharded) - 1}
+
+        plain, pickled, sharded = {}, {}, list[Tensor]()
         for key, value in _mapped(checkpoint, refer).items():
             is_storable = _is_storable(value)
             if key.endswith(_GIVEN) and not is_storable:
@@ -282,16 +291,24 @@ class SavedTrainerState:
             if is_storable and self._weights_only is not False:
                 plain[key] = value
             else:
-                pickled[key] = self.pickled(value)
+                pickled[key] = self.pickled(_mapped(value, lift))
+                if _DTENSOR in pickled[key]:
+                    raise InputError(
+                        f"{key!r} in the trainer's checkpoint has a sharded tensor inside an "
+                        "object, of which one rank's shard would be saved: keep it in a "
+                        "dictionary or a list"
+                    )
         if not self._is_checked:
             self._is_checked = is_whole
             self._unpickle(pickled)
-        return {"plain": plain, "pickled": pickled}
+        return {"plain": plain, "pickled": pickled} | ({"sharded": sharded} if sharded else {})
 
     def _unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
         held = self._held()
 
         def resolve(value: Any) -> Any:
+            if type(value) is dict and _SHARDED in value:
+                return packed["sharded"][value[_SHARDED]]
             return held[value[_HELD]].clone() if type(value) is dict and _HELD in value else value
 
         checkpoint = _mapped(packed["plain"] | self._unpickle(packed["pickled"]), resolve)

@@ -189,6 +189,11 @@ class TrainerAdapter(Job[Any]):
         self.backward(nothing, 1, math.nan, count)
 
     @property
+    def lockstep(self) -> dist.ProcessGroup | None:
+        """The workers that shard the model with this one, and so make each pass together."""
+        return self.mirror.lockstep
+
+    @property
     def has_unsummed_gradients(self) -> bool:
         return any(each.grad is not None for each in self.gradients.frozen)
 

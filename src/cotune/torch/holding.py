@@ -374,11 +374,12 @@ class _Untrained:
         self.weights = [it for it in weights if it.layout == torch.strided and all(it.stride())]
         self.moves = False
         # A subclass, such as a quantized tensor, may have no memory to read.
-        plain = [it for it in self.weights if type(it) is nn.Parameter and it.is_cpu]
+        plain = [it for it in self.weights if type(it) is nn.Parameter or memory.is_sharded(it)]
+        plain = [it for it in plain if it.is_cpu]
         self._hashed = Hashed(plain)
         self._seen: int | None = None
-        room = sum(it.nbytes for it in trained) + _SPARE_BYTES
-        self._kept = plain if sum(it.nbytes for it in plain) <= room else []
+        room = memory.dense_bytes(trained) + _SPARE_BYTES
+        self._kept = plain if memory.dense_bytes(plain) <= room else []
         self._unmoved: dict[Tensor, Tensor] = {}
 
     def look(self) -> dict[Tensor, Tensor] | None:

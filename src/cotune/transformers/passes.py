@@ -12,7 +12,7 @@ import math
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from itertools import compress, zip_longest
 from typing import Any
 
@@ -20,17 +20,11 @@ import torch
 from torch import Tensor, nn
 from torch.autograd.function import BackwardCFunction
 
-from cotune.core.errors import InputError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, refuse
-from cotune.torch.generators import Generators
 from cotune.torch.tools import nodes_of, swapped
 from cotune.transformers.counts import Counts
-
-_UNKNOWN_COUNT = (
-    "is not supported, as workers learn each other's numbers only after a step: pass "
-    "average_tokens_across_devices=False"
-)
+from cotune.transformers.trial import Trial
 
 
 class Passes:
@@ -121,8 +115,9 @@ class Passes:
             if not self._train(inputs, labels, lambda loss: self._add(loss, batches, 1)):
                 self._job.pass_over(1)
             return
-        told = torch.tensor(float(max(1, round(float(labels))) * self._workers))
-        trial = _Trial(told) if self._divides is None and share else None
+        # An integer, as stock's is: FSDP2 would cast a float to its own precision.
+        told, pod = torch.tensor(max(1, round(float(labels))) * self._workers), self._job.lockstep
+        trial = Trial(told, pod) if self._divides is None and (share or pod) else None
 
         def backward(loss: Tensor) -> None:
             if trial:
@@ -136,7 +131,7 @@ class Passes:
             else:
                 self._add(loss, float(told) / self._workers, share)
 
-        with self._noting_hooks():
+        with self._noting_hooks(), trial or nullcontext():
             has_passed = self._train(inputs, trial.watched if trial else told, backward)
         if not has_passed:
             self._job.pass_over(1 if self._divides is False else share)
@@ -205,52 +200,6 @@ class Passes:
                 trainer._track_num_input_tokens(inputs)
                 rank = step.mirror.place_of(step.given - 1) if step.is_replica else self._job.rank
                 self.tokens[rank] += trainer.state.num_input_tokens_seen
-
-
-class _Trial:
-    """Finds out how a loss depends on the number of labels that it is told. Make it just before."""
-
-    def __init__(self, told: Tensor) -> None:
-        self._told, self._generators = told, Generators({})
-        self._random_state = self._generators.capture()
-        self._leaf, self._was_read = told.clone().requires_grad_(), False
-        trial = self
-
-        class Watched(Tensor):
-            @classmethod
-            def __torch_function__(
-                cls, call: Any, _: Any, args: Any = (), kwargs: Any = None
-            ) -> Any:
-                trial._was_read = True
-                with torch._C.DisableTorchFunctionSubclass():
-                    if call in (Tensor.numpy, Tensor.__array__, Tensor.__float__):
-                        args = args[0].detach(), *args[1:]
-                    return call(*args, **kwargs or {})
-
-        self.watched = self._leaf.as_subclass(Watched)
-
-    def _again(self, repeat: Callable[[], float]) -> float:
-        """With the same random numbers, and without moving them on."""
-        with self._generators.seeded(0):
-            self._generators.restore(self._random_state)
-            return repeat()
-
-    def divides(self, loss: Tensor, loss_if_told: Callable[[Tensor], float]) -> bool | None:
-        """None if this loss cannot tell."""
-        if not math.isfinite(value := loss.item()) or not value:
-            return None
-        if not self._was_read:
-            return False
-        [slope] = torch.autograd.grad(loss, self._leaf, retain_graph=True, allow_unused=True)
-        if slope is not None:
-            share = -float(slope * self._told) / value
-        else:  # It was read as a plain number, maybe only for a log.
-            share = 2 * (1 - self._again(lambda: loss_if_told(2 * self._told)) / value)
-        if min(abs(share), abs(share - 1)) > max(1e-5, 4 * torch.finfo(loss.dtype).eps):
-            raise InputError(
-                f"a loss of which only a part is divided by num_items_in_batch {_UNKNOWN_COUNT}"
-            )
-        return share > 0.5
 
 
 def _unheard(*_: object, **__: object) -> None:

@@ -76,6 +76,15 @@ class Trainer(transformers.Trainer):
         with swapped(self, **{"_save": partial(self._save, state_dict=whole)} if whole else {}):
             super().save_model(output_dir, *args, **kwargs)
 
+    def compute_loss(self, *args: Any, **kwargs: Any) -> Any:
+        """Label smoothing knows a causal model by its class's name, which `fully_shard` changes."""
+        with ExitStack() as renamed:
+            for module in self.model.modules() if self.label_smoother and self._is_sharded else ():
+                if hasattr(module, "reshard"):
+                    name = type(module).__name__.removeprefix("FSDP")
+                    renamed.enter_context(swapped(module, _get_name=partial(str, name)))
+            return super().compute_loss(*args, **kwargs)
+
     @property
     def _is_sharded(self) -> bool:
         return is_asked_for() and hasattr(self.model, "reshard")
@@ -101,6 +110,8 @@ class Trainer(transformers.Trainer):
                 max_steps, train_dataloader, resume_from_checkpoint
             )
         self._refuse_unsupported()
+        if self._is_sharded:  # An evaluation leaves whole parameters, which no optimizer may get.
+            self.model.reshard()
         # Autocast and compilation. A model that is prepared once is never wrapped in DDP.
         model = self.accelerator.prepare_model(self.model, evaluation_mode=True)
         super()._prepare_for_training(max_steps, train_dataloader, None)
