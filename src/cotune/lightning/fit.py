@@ -150,7 +150,7 @@ class FitLoop(_FitLoop):
             self._combined_loader, self.max_batches, trainer.global_rank
         )
         own["processes"] = self._processes
-        own["order"] = self._order = OneOrder(loader)
+        own["one order"] = self._order = OneOrder(loader)
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
             own["loaders"] = self._loader_states = LoaderStates(
                 self._combined_loader, self.trainer_state
