@@ -115,7 +115,6 @@ def test_a_pod_that_trained_alone_is_awaited_behind_a_firewall(outage):  # noqa:
     assert world.run() and judge(world) == []
 
 
-@fails("only the lost lead knew how slow it is")
 def test_a_worker_that_was_found_to_crawl_holds_up_no_step_of_the_next_lead(mirroring):  # noqa: F811
     world = mirroring([0, 0, 1, 1], steps=300)
     world.slowness = {3: 8}
@@ -123,5 +122,4 @@ def test_a_worker_that_was_found_to_crawl_holds_up_no_step_of_the_next_lead(mirr
     finish(world)
     slow = [it.at for it in world.of(StepMeasured) if it.measurement.step_s > 8 * world.step_s]
     assert slow and not any(10 < at < 15 for at in slow)
-    if sum(at > 15 for at in slow) > 2:
-        pytest.fail("it was found out anew")
+    assert sum(at > 15 for at in slow) <= 2

@@ -83,6 +83,14 @@ class Quotas:
         self._by_accumulation = {}
         self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
 
+    def inherit(self, now: float, rank: int, times: float) -> None:
+        """An earlier lead has found it so slow."""
+        if rank not in self._timed_at:
+            self.slowness = self.slowness | {rank: times}
+            self._timed_at[rank], self._benched_s[rank] = now, _BENCHED_S
+            self._ratios[rank].append(times)
+            self._crawls_since |= {rank: now} if times >= _FAR_SLOWER else {}
+
     def of(self, accumulation: int, by_pod: bool = False) -> tuple[int, ...]:
         """By rank; empty if each does the setting's own accumulation."""
         if (key := (accumulation, by_pod)) not in self._by_accumulation:

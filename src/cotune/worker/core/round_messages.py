@@ -500,6 +500,8 @@ class Present(Message, frozen=True):
     rested_in: int = 0
     # As in `Hooks`.
     first_data: int = 0
+    # As in the last `Slow` that it heard.
+    slowness: float = 0.0
 
 
 class Given(Message, frozen=True):
@@ -512,6 +514,8 @@ class Leaving(Message, frozen=True):
     """This process is about to be ended, or no longer is. From the lead: some process is."""
 
     is_so: bool = True
+    # Since the signal, for one that hears of it late.
+    waited_s: float = 0.0
 
 
 class Uploaded(Message, frozen=True):
@@ -638,6 +642,12 @@ class Wanted(Message, frozen=True):
 
     ranks: tuple[int, ...]
     since: int
+
+
+class Slow(Message, frozen=True):
+    """Its micro-batches take so many times the usual, or 0. It tells any later lead."""
+
+    times: float
 
 
 class Setback(Message, frozen=True):
@@ -770,5 +780,5 @@ class Hung(Message, frozen=True):
     """If your script is still in its micro-batches, stay away until it is out of them."""
 
 
-_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving | Rest
+_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving | Rest | Slow
 FromLead = Goodbye | RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

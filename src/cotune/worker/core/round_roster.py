@@ -345,6 +345,9 @@ class Roster:
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.launch.must_save_since, *self._leaving.values())
 
+    def signalled_for(self, now: float) -> float:
+        return now - min(self._leaving.values(), default=now)
+
     def save_can_wait(self, now: float) -> bool:
         """After that, a worker that is being ended leaves the generation to stash its step."""
         return self.leaving_for(now) < self._save_waits_s

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from cotune.worker.core.packing import PackingChoice
 from cotune.worker.core.parts import parts_of
 from cotune.worker.core.quotas import Quotas, landing_shares
 from cotune.worker.core.round import Sequel
-from cotune.worker.core.round_messages import Held, Ready
+from cotune.worker.core.round_messages import Held, Present, Ready, Slow
 
 # A settling is as precise as one step would be at so many bits, or at the job's if those are more.
 SETTLING_BITS = 4.0
@@ -33,6 +34,20 @@ class Steering:
         self.pods_differ = False
         self._quotas = Quotas(workers, (), spec.keeps_batch, (), spec.even_shares)
         self.keep_even, self._packing = self._quotas.keep_even, PackingChoice()
+        # The slowness that each rank was last told of.
+        self._told: dict[int, float] = {}
+
+    def inherit(self, now: float, answers: Mapping[int, Present]) -> None:
+        """Call after `enter`."""
+        for rank, its in answers.items():
+            if its.slowness:
+                self._told[rank] = its.slowness
+                self._quotas.inherit(now, rank, its.slowness)
+
+    def tell_slow(self) -> list[tuple[int, Slow]]:
+        before, self._told = self._told, dict(self._quotas.slowness)
+        changed = sorted({rank for rank, _ in before.items() ^ self._told.items()})
+        return [(rank, Slow(self._told.get(rank, 0.0))) for rank in changed]
 
     @property
     def far_slower(self) -> set[int]:

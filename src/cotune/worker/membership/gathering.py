@@ -198,6 +198,8 @@ class Gathering:
         self._to_see_off.add(rank)
         self._roster.found(self._clock(), rank)
         self.post(self._roster.hello(hello))
+        if self._roster.leaving:  # Or else its busy script would be awaited beyond their grace.
+            self.post([(rank, Leaving(waited_s=self._roster.signalled_for(self._clock())))])
         if rank in (probation := self._roster.probation).waiting:
             words = "rank %d has held the job up before, so must first stay in touch for %g s"
             _log.warning(words, rank, probation.wait_s(rank))

@@ -352,6 +352,7 @@ class JobLead:
         measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
         if rendezvous := self._convener.rendezvous:
             measurement = with_slowest(measurement, self._vote, rendezvous.answers)
+        self._gathering.post([*steering.tell_slow()])
         self._recorder.measured(measurement)
         self._watchdog.step(step_s, self._vote.compute_s, setting.accumulation)
         if self._convener.rendezvous and (
@@ -528,6 +529,7 @@ class JobLead:
             bool(awake),
             is_alone,
         )
+        self._steering.inherit(self._clock(), rendezvous.answers)
         purpose: CourseEvent = "save" if rendezvous.saving else "train"
         if rendezvous.saving:
             self._lead.hurry()

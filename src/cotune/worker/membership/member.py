@@ -38,6 +38,7 @@ from cotune.worker.core.round_messages import (
     Rest,
     RollCall,
     Setback,
+    Slow,
     Spare,
     StandBy,
     Start,
@@ -92,7 +93,7 @@ class Member:
         # Of the last generation that this process was in.
         self._start: Start | None = None
         self._rest: Rest | None = None
-        self._setback = Setback(())
+        self._setback, self._slowness = Setback(()), 0.0
         self._saved_step: int | None = None
         # The `progress` of the last state whose save it took part in.
         self._gave_part_of: Position | None = None
@@ -343,6 +344,8 @@ class Member:
                     self._hello = replace(self._hello, is_spare=not self._start)
                 case StandBy():
                     self._hello = replace(self._hello, standby=order)
+                case Slow(times):
+                    self._slowness = times
                 case Setback():
                     self._setback = order
                 case Released() if self._rest and self._rest.is_over:
@@ -359,8 +362,8 @@ class Member:
                 case Ping(nap, is_short):
                     self._lacks_ranks = is_short
                     self._send(self._pong(nap))
-                case Leaving():
-                    self._holdings.hear_of_signal(self._clock(), self._placement.grace)
+                case Leaving(_, waited_s):
+                    self._holdings.hear_of_signal(self._clock() - waited_s, self._placement.grace)
                 case Probe():
                     self._context.tasks.start(self._probe(order))
                 case Hung() if self._standing.allows("hang") and is_in_step(self._context.trainer):
@@ -488,6 +491,7 @@ class Member:
             absent_extras=self._succession.absent_extras,
             rested_in=self._rest.generation if self._rest else 0,
             first_data=trainer.first_data,
+            slowness=self._slowness,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

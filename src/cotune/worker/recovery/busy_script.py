@@ -5,6 +5,7 @@ has the reasons.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
@@ -75,10 +76,16 @@ class BusyScript:
         """Awaits work that needs the script, unless the save must do without that."""
         context, is_apart = self._context, bool(start.carried and start.carried.pods)
 
+        sizes = Counter(start.pods[rank] for rank in start.participants)
+        # Its pod's collectives can never end, and another pod has all the slices.
+        is_stranded = sizes[context.placement.pod] < context.slices <= max(sizes.values())
+
         def is_over(snapshot: Snapshot | None) -> bool:
-            if snapshot and snapshot.is_repeated:
+            can_go = snapshot or (self._script and self._script.can_be_left_out)
+            is_stuck = is_stranded and can_go and is_in_step(context.trainer)
+            if is_stuck or (snapshot and snapshot.is_repeated):
                 return self._has_left or self._has_waited(_REPEATED_SHARE * self._grace)
-            if snapshot and is_in_step(context.trainer):  # It hangs, and may never come back.
+            if snapshot and (is_stranded or is_in_step(context.trainer)):  # It may never come back.
                 return self._has_left or self._has_waited(_PATIENT_SHARE * self._grace)
             if snapshot:
                 return self._has_left or self._has_waited(self._longest_wait_s)
@@ -86,7 +93,7 @@ class BusyScript:
                 return False
             is_spared = context.placement.pod in rounds.hurried if is_apart else rounds.hurried
             has_time = context.slices and not self._has_waited(self._longest_wait_s)
-            return self._has_left or bool(is_spared and not has_time)
+            return self._has_left or bool(is_spared and (is_stranded or not has_time))
 
         return await self._unless(is_over, work)
 
