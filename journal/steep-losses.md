@@ -68,6 +68,28 @@ With `min_bits=0.0625`, `lm-hot` has 1.5 over 16 seeds, whose worst is 4.7. Thre
 The three worst of the latter streamed for only 37 steps, at 7 bits, and then summed. In one, the loss fell from 26.5 to 22.5 thousandths over the 50 steps that held those, where exact training reached 17.9. Why is not traced.
 One run says little, as disturbing the weights once by 1% moved an exact run's end by 5%. But all twelve ended high.
 
+## Traced, and a smaller budget
+
+Those runs were harmed as they [left streaming](leaving-streaming.md). With that mended, a study still found `soft-labels-wide` at 2.4 and `soft-labels-long` at 2.7, at seeds 7000 to 7003. It tried two cures:
+
+| cure | result in that study | |
+| --- | --- | --- |
+| a quarter of the drift's and the spread's budgets | 1.5 and 0.6 | the unseen models sent half as many bits again, or twice as many |
+| exact steps while the loss's fall is over a third of its level | 0.0 and 0.0 | the unseen models were unchanged, but several harmless recipes never streamed, and exact steps must report each pod's loss |
+
+The rule now takes the first cure under the second's condition, with both constants as the study had frozen them. It then ran once, on emulated pods, at seeds from 8100 that nothing had used.
+
+| | seeds | two pods | four pods | switched every 60 steps; two, four | worst run |
+| --- | --- | --- | --- | --- | --- |
+| `soft-labels-hotter` | 4 | -0.1 | -0.1 | 0.2, 0.3 | 0.6 |
+| `soft-labels-wide` | 4 | 1.4 ± 0.3 | **1.8 ± 0.3** | 0.4, 0.8 | 2.4 |
+| `soft-labels-long` | 4 | | 0.7 ± 0.2 | | 1.2 |
+| `soft-labels-flat` | 3 | | 1.1 ± 0.6 | | 2.2 |
+| `offset-siren` | 3 | | -0.6 ± 0.8 | | 1.0 |
+| `long-tail` | 3 | | **1.9 ± 0.1** | | 2.0 |
+
+Two of those means are within their error of 2. At one seed, `point-clouds`, `vae-strokes` and `next-item` sent 0.40, 0.40 and 0.76 bits, for 0.40, 0.40 and 0.74 before. The other recipes, and uneven pods, were not run again.
+
 ## The cost
 
 A script that gives no count of its items, and whose samples' losses are each a mean over many, looks like one with a constant. It buys more bits, or steps exactly. No such script was timed.

@@ -38,7 +38,7 @@ ON_TIME = Setting(32, 1, landing="on-time")
 def job_of(setting=STREAMED, model_of=classifier, rate=None, **options):
     def script(_):
         optimizer = torch.optim.SGD((model := model_of()).parameters(), 0.5, momentum=0.5)
-        given = {"epochs": None, "held_out_target": 0.0} | options
+        given = {"epochs": None, "held_out_target": 0.0, "steady_rate": True} | options
         given["lr"] = rate and (lambda _: 0.5 * rate(made.job.progress.step))
         return (made := Script(model, optimizer, points(400), loss_of, **given))
 

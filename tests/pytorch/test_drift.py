@@ -11,7 +11,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import why_empty
-from cotune.core.drift import Drift
+from cotune.core.drift import Drift, Reading
 from cotune.core.harm import Doubt
 from cotune.lab.workloads.attention import Lion
 from cotune.torch import Job
@@ -67,6 +67,21 @@ def test_a_job_buys_as_many_bits_as_keep_its_drift_at_its_budget(word):
     trained(stiff := bowl(rate=0.05, **word), 150)
     assert calm.signals.bought_bits == 0 and stiff.signals.bought_bits > 0.3
     assert 0.02 < state_of(stiff).reading < 0.04
+
+
+@pytest.mark.parametrize(
+    ("word", "buys"), [({}, True), ({"steady_rate": True}, False), ({"min_bits": 0.1}, False)]
+)
+def test_a_job_with_only_a_target_buys_bits_unless_its_rate_is_known_to_hold(word, buys):
+    trained(job := bowl(rate=0.05, tolerance=None, epochs=None, held_out_target=0.0, **word), 100)
+    assert (job.signals.bought_bits > 0.3) == buys
+
+
+@pytest.mark.parametrize(("last_loss", "load"), [(1.0, 0.2), (0.5, 0.8)])
+def test_a_steep_loss_has_a_quarter_of_the_budget(last_loss, load):
+    drift = Drift(loss=last_loss, past_loss=1.0, fall=1 - last_loss, deviation=1.0)
+    drift.observe(Reading(0.0, last_loss, 1.0, spread=0.002), 1000, allowance=0.02)
+    assert drift.load == pytest.approx(load)
 
 
 def test_a_constant_in_the_loss_buys_no_fewer_bits():

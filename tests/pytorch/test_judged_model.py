@@ -164,3 +164,22 @@ def test_accelerate_shows_the_agreed_model_before_a_steps_first_pass(tmp_path, c
     pytest.importorskip("accelerate")
     first, second = Launcher(tmp_path, "cotune").run(evaluating_before_a_pass, calls_modules)
     assert first == second and first[0] == first[1] and first[2] == calls_modules
+
+
+def judging_outside_the_leads_pod():
+    model, judged = classifier(), []
+    options = {"held_out_target": 0.0, "mirror": True, "pin": (32, 1, "mirror")}
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.5), points(400), **options)
+
+    def judge_once(result):
+        if (job.rank, result.step) == (1, 12):
+            judged.extend(weights(model).tolist())
+            job.report(0.0)
+
+    train(job, model, judge_once)
+    return judged == weights(model).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mirrored step carries that word")
+def test_so_does_a_mirroring_job_that_only_another_pod_judges(tmp_path):
+    assert Launcher(tmp_path, "cotune").run(judging_outside_the_leads_pod)[1]

@@ -1,4 +1,4 @@
-"""Harm that streaming still does, on emulated pods. Each has a line in docs/known-bugs.md."""
+"""Harm by streaming, on emulated pods. Each that remains has a line in docs/known-bugs.md."""
 
 from dataclasses import replace
 from functools import partial
@@ -54,10 +54,9 @@ def test_a_pin_to_stream_does_no_harm_to_a_script_that_zeroes_large_gradient_val
     fail_if_harmed(recipe, pinned(TOLERATED), pinned(SUMMED))
 
 
-@fails("the job is not told that its script will stop, and no second pass follows")
 def test_an_open_ended_job_is_unharmed_if_its_script_stops_after_a_late_decay(recipes):
     recipe = recipes("drift_recipes").DISTILLED_BY_DIVERGENCE
     recipe = replace(recipe, budget=200, schedule=schedules.stable_then_decay)
-    job = EmulatedJob(recipe, SUMMED, SEED)
+    job = EmulatedJob(recipe, SUMMED, SEED, steady_rate=None)
     assert TOLERATED in job.pods[0].script.job._spec.placed({0: 1, 1: 1}).harmless
     fail_if_harmed(recipe, as_tuned(job, recipe.budget), exactly(recipe))

@@ -29,7 +29,7 @@ def train(kind):
     optimizer = torch.optim.SGD(model.parameters(), 0.5)
     scheduler = LambdaLR(optimizer, lambda step: min((step + 1) / 20, 1))
     loader = DataLoader(range(500, len(labels)), 64, shuffle=True)
-    target = {"held_out_target": TARGETS[kind]}
+    target = {"held_out_target": TARGETS[kind], "steady_rate": True}
     if kind == "session":
         job = Session(model, optimizer, Resumable(loader), shared={"rate": scheduler}, **target)
     else:

@@ -130,6 +130,10 @@ class Learner(Generic[Batch]):
     pinned_bits: float | None = None
     # The harm that its drift is held to, if it minds that.
     allowance: float = 0.0
+    # The harm against which it buys bits: that, or else one that a late decay would leave for good.
+    bits_allowance: float = 0.0
+    # Nothing says that its rate will never fall.
+    may_decay: bool = False
     travel: Travel = field(init=False)
     # The owner's steps in all, if that is known.
     _length: float = math.inf
@@ -207,7 +211,7 @@ class Learner(Generic[Batch]):
 
     @property
     def bought_bits(self) -> float:
-        return self.state.progress.drift.bought_bits if self.allowance else 0.0
+        return self.state.progress.drift.bought_bits if self.bits_allowance else 0.0
 
     @property
     def has_ended(self) -> bool:
@@ -430,6 +434,9 @@ class Learner(Generic[Batch]):
             heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
             self.updater.premises.heeded = heeded
         self.allowance = spec.terms.allowance * (is_spread and spec.must_mind_drift)
+        is_unasked = not (spec.finite or limits.is_pinned) and limits.min_bits is None
+        may_keep_harm = self.may_decay and is_unasked and is_spread and spec.mode == "full"
+        self.bits_allowance = self.allowance or spec.terms.allowance * may_keep_harm
         self._length = spec.length or math.inf
         if self.terms.extra_training:
             self.terms = spec.terms

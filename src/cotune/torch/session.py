@@ -139,6 +139,7 @@ class Session(Generic[Batch]):
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
         self.mirror = learner.mirror
+        learner.may_decay = not (options.steady_rate or self.rates.is_known_to_hold)
         counts = bool(self.rates.lr), self.counts_own_steps
         self._limits = options.limits(global_micro_batch, self.rates.trend, *counts)
         name = ticket.job if ticket else ""

@@ -36,7 +36,7 @@ class Script:
             lr_scaling=workload.rate_scaling,
             max_grad_norm=workload.max_grad_norm,
             seed=seed,
-            **options,
+            **{"steady_rate": True, **options},  # A run with a decay is given its budget.
         )
 
     def feed(self, step: Step[Batch]) -> None:

@@ -220,8 +220,10 @@ class Streamed:
             return self._take_back(result)
         if self._reads_drift and tally.count and not arrivals.non_finite_ranks:
             drift = learner.state.progress.drift
-            drift.observe(heard.reading(), result.step, learner.allowance)
-            learner.updater.premises.note(Doubt.DRIFT, drift.has_run_out)
+            drift.observe(heard.reading(), result.step, learner.bits_allowance)
+            learner.updater.premises.note(
+                Doubt.DRIFT, drift.has_run_out and bool(learner.allowance)
+            )
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
         )
@@ -489,7 +491,7 @@ class Streamed:
     def _reads_drift(self) -> bool:
         """In the step under way."""
         drift = self._learner.state.progress.drift
-        return bool(self._learner.allowance) and drift.is_due(self._step + 1)
+        return bool(self._learner.bits_allowance) and drift.is_due(self._step + 1)
 
     @property
     def _clip_limit(self) -> float:

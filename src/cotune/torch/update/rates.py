@@ -104,6 +104,10 @@ class Rates:
         return "unknown" if trends and "falls" not in trends else "falls"
 
     @property
+    def is_known_to_hold(self) -> bool:
+        return self.scheduler is not None and self.trend == "holds"
+
+    @property
     def is_set_by_script(self) -> bool:
         """Before an update: its rate may come from a count that the job does not keep."""
         return not self.is_followed and self._used not in ((), self.present)
