@@ -19,6 +19,7 @@ WORDS = ["pad", "end", *"abcdefghijklmn"]
 _OPTIONS = {
     "": {},
     "as a stage": {},
+    "as a stage that precomputes": {"precompute_ref_log_probs": True},
     "that syncs": {"sync_ref_model": True, "ref_model_sync_steps": 1},
     "that iterates": {"num_iterations": 2},
     "that generates ahead": {"steps_per_generation": 3},
@@ -28,7 +29,7 @@ _OPTIONS = {
 def trained(kind, folder, is_tuned, after_step=int, signals=None):
     """`signals` come in those of this launch's passes, and each aborts its step."""
     import transformers
-    from datasets import Dataset
+    from datasets import Dataset, load_from_disk
     from tokenizers import Tokenizer, models, pre_tokenizers
 
     from cotune.transformers import Trainer
@@ -69,8 +70,13 @@ def trained(kind, folder, is_tuned, after_step=int, signals=None):
         **_OPTIONS[variant],
         **{"num_generations": 2, "max_completion_length": 4, "beta": 0.0} if generates else {},
     )
-    parts = {"train_dataset": Dataset.from_dict(rows), "processing_class": tokenizer}
-    parts |= {"ref_model": model()} if kind == "DPO" else {}
+    data = Dataset.from_dict(rows)
+    if "precomputes" in variant:  # Rank 0 writes the figures beside it, for all to read.
+        data = load_from_disk(folder / "rows")
+    elif kind == "DPO" and os.environ["RANK"] == "0":
+        data.save_to_disk(folder / "rows")
+    parts = {"train_dataset": data, "processing_class": tokenizer}
+    parts |= {"ref_model": model()} if kind == "DPO" and "precomputes" not in variant else {}
     parts |= {"reward_funcs": reward} if generates else {}
     make = getattr(trl, f"{kind}Trainer")
     if is_tuned:
@@ -127,6 +133,8 @@ def test_a_stage_refuses_a_reference_model_of_the_weights_before(issue_ticket, t
     (launcher := on_cluster(issue_ticket, tmp_path)).run(launched, "SFT", tmp_path, True)
     with pytest.raises(RuntimeError, match="reference model holds a copy"):
         launcher.run(launched, "DPO as a stage", tmp_path, True)
+    with pytest.raises(RuntimeError, match="precompute_ref_log_probs has used the weights"):
+        launcher.run(launched, "DPO as a stage that precomputes", tmp_path, True)
 
 
 @pytest.mark.parametrize("kind", ["RLOO that iterates", "RLOO that generates ahead"])

@@ -16,10 +16,12 @@ from cotune.core.errors import InputError
 from cotune.lightning.checkpoint_files import CheckpointFiles
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
 from cotune.lightning.meeting import Meeting
+from cotune.lightning.notes import note_in, noting
 from cotune.lightning.one_order import OneOrder
 from cotune.lightning.rewriting import rewriting_checkpoints
 from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
+from cotune.lightning.stages import copy_weights_again
 from cotune.lightning.steps import StepLoop
 from cotune.lightning.tallies import Tallies
 from cotune.lightning.trainer_state import SavedTrainerState
@@ -74,7 +76,10 @@ class FitLoop(_FitLoop):
         for loader in self._combined_loader.flattened:
             self.held.callback(_shutdown_workers_and_reset_iterator, loader)
         self.held.enter_context(self.job.running())
-        self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
+        self.job.join(bool(self.trainer.ckpt_path), note_in(self.trainer))
+        self.held.enter_context(noting(self.trainer, self.job))
+        if self.job.has_new_weights and not self.trainer_state.was_restored:
+            copy_weights_again(self.trainer)
         if self.trainer_state.was_restored:
             self._files.take_up()
             self.held.enter_context(self._order.going_on(self.job))

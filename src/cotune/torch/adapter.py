@@ -21,6 +21,7 @@ from torch.random import fork_rng
 from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
+from cotune.torch.checkpoint.trainers_note import make_note, take_up_note
 from cotune.torch.contents import digest
 from cotune.torch.data.batches import Batches
 from cotune.torch.groups import seal_own_groups as seal_own_groups
@@ -39,6 +40,11 @@ LOST_BEST = (
     "the best model so far was saved as {}, which rank 0's disk lacks, and the cluster's "
     "checkpoint only names it. Copy it into {}, and keep that on a disk that lasts. If it is lost, "
     "pass cotune={{'forget_lost_best': True}} to choose among the models that are still to come"
+)
+_OTHER_START = (
+    "the stage begins with the last stage's weights, but the trainer has resumed from a checkpoint "
+    "with others. Leave out resume_from_checkpoint or ckpt_path for this launch, and give each "
+    "stage a folder of its own"
 )
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
@@ -206,11 +212,25 @@ class TrainerAdapter(Job[Any]):
         why = f"{name} differs between workers, and the job gives all of them rank 0's buffers"
         refuse(self.own_buffers_by, self.own_buffers_by, f"{why}: leave that option out")
 
-    def join(self, has_own_checkpoint: bool = False) -> None:
+    def note_for_checkpoint(self) -> bytes:
+        """On all ranks, as the trainer writes one of its own. `join` takes it back."""
+        with self.holding.set_aside():
+            return make_note(self._learner.state, self.has_group)
+
+    @property
+    def has_new_weights(self) -> bool:
+        """A new stage has just replaced those that the script had."""
+        return self._learner.state.has_new_weights
+
+    def join(self, has_own_checkpoint: bool = False, note: bytes = b"") -> None:
         """The hooks that begin a run then see the weights that it begins with."""
         if has_own_checkpoint and self.progress.step:
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
+        was_replaced = self.has_new_weights  # By an export's, over those of the trainer's own.
+        take_up_note(self._learner.state, note, self.rank)
         super().join()
+        if has_own_checkpoint and not self.progress.step and (was_replaced or self.has_new_weights):
+            raise InputError(_OTHER_START)
         if self.has_group and not (self.progress.step or self.is_sharded):
             self._share_weights()
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -29,6 +30,7 @@ _OTHER_ORDER = (
     "among them: seed the dataset's shuffling and augmentation alike on every worker"
 )
 
+_NOTE = "cotune_note.bin"
 _CLIPS_OTHERS = "clipping by the gradient of a parameter that the optimizer lacks"
 _FREEZE = "set its requires_grad to False, or give it to the optimizer with a rate of 0"
 
@@ -106,6 +108,7 @@ class Loop:
         held.enter_context(self.job.running())
         self._held = held
         evaluate, save = self._trainer._evaluate, self._trainer._save_checkpoint
+        save_model = self._trainer.save_model
 
         def evaluate_held(*arguments: Any, **options: Any) -> Any:
             with self.job.repeatable(), self._evaluations.evaluating():
@@ -122,17 +125,26 @@ class Loop:
             with self.job.repeatable():
                 return on_save(*arguments)
 
+        def save_noted(output_dir: str, *arguments: Any, **options: Any) -> None:
+            save_model(output_dir, *arguments, **options)
+            # Before the trainer's state, which makes the folder whole.
+            if (note := self.job.note_for_checkpoint()) and self._trainer.args.should_save:
+                Path(output_dir, _NOTE).write_bytes(note)
+
         def save_held(*arguments: Any, **options: Any) -> None:
             with self._ending(), self.job.repeatable():
                 if not self._best.is_written():
-                    save(*arguments, **options)
+                    with swapped(self._trainer, save_model=save_noted):
+                        save(*arguments, **options)
                     self._best.note_save()
 
         held.enter_context(swapped(handler, on_log=hear_log, on_save=hear_save))
         held.enter_context(
             swapped(self._trainer, _evaluate=evaluate_held, _save_checkpoint=save_held)
         )
-        self.job.join(has_own_checkpoint=bool(self._checkpoint))
+        path = Path(self._checkpoint or "", _NOTE)
+        note = path.read_bytes() if self._checkpoint and path.exists() else b""
+        self.job.join(bool(self._checkpoint), note)
         if self._trainer_state.was_restored:
             self._best.take_up(self._trainer_state.is_same_job)
         self._trainer.state.max_steps = self.job.max_steps

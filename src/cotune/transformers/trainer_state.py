@@ -149,6 +149,16 @@ class SavedTrainerState:
         is_shared = getattr(self._trainer.args, "sync_ref_model", False)
         return {} if reference is None or is_shared else {"reference model": reference.state_dict()}
 
+    def weights_used(self) -> dict[str, list[torch.Tensor]]:
+        """With no reference model, TRL takes the model as it was given, but for its adapter."""
+        trainer = self._trainer
+        precomputes = getattr(trainer.args, "precompute_ref_log_probs", False)
+        if not precomputes or getattr(trainer, "ref_model", None) is not None:
+            return {}
+        has_adapter = bool(getattr(trainer.model, "peft_config", None))
+        used = [it for it in trainer.model.parameters() if not (has_adapter and it.requires_grad)]
+        return {"precompute_ref_log_probs": used}
+
     def overlook_eval_on_start(self) -> None:
         """An unbroken run has no evaluation here, so it stands in for none, and ends no run."""
         control = self._trainer.control

@@ -37,11 +37,23 @@ _Replaced = dict[int, list[tuple[_Marks, _Marks]]]
 
 @contextmanager
 def refusing_stale_copies(
-    weights: Sequence[Tensor], holders: Callable[[], Mapping[str, object]]
+    weights: Sequence[Tensor],
+    holders: Callable[[], Mapping[str, object]],
+    used: Mapping[str, Sequence[Tensor]] = {},
 ) -> Iterator[None]:
-    """Around a load of the weights. Each of the `holders` is a tree of tensors, by its name."""
+    """Around a load of the weights. Each of the `holders` is a tree of tensors, by its name.
+
+    What is named in `used` has been computed from those weights.
+    """
+    read = {name: [_Marks.of(it).sample for it in its] for name, its in used.items()}
     before = [(it, _Marks.of(it)) for it in tensors_in([*weights])]
     yield
+    for name, samples in read.items():
+        if not all(map(torch.equal, samples, (_Marks.of(it).sample for it in used[name]))):
+            raise InputError(
+                f"{name} has used the weights that the new stage has replaced with the "
+                "checkpoint's. Run `cotune export`, and load that before you make the trainer"
+            )
     replaced: _Replaced = defaultdict(list)
     for weight, old in before:
         alike = replaced[weight.numel()]

@@ -185,6 +185,7 @@ class TrainingState:
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
         self.extra = OwnState(extra, rank, recipe.workers)
         self._callbacks_states = getattr(parts.get(TRAINERS), "callbacks_states", dict)
+        self._weights_used = getattr(parts.get(TRAINERS), "weights_used", dict)
         # The script may have objects to update between a commit and the next step.
         self.has_scripts_objects = bool(self.scripts_objects())
         # It is still in a commit, so a peer's objects of the same step would count it twice.
@@ -219,6 +220,10 @@ class TrainingState:
         self.target = math.inf
         self.origin: snapshots.Spilled | None = None
         self.stage = recipe.stages[-1] if recipe.stages else None
+        # The script has loaded a checkpoint of this stage, so it takes over from no earlier one.
+        self.is_within_stage = False
+        # The last load has begun the stage, with other weights than the script had.
+        self.has_new_weights = False
         self.slices = slices or Slices(())
         self._description = description
         self._buffers: Stateful = buffers
@@ -462,7 +467,7 @@ class TrainingState:
         # A rank that takes another's state of the same step, as when pods unite, keeps its notes.
         notes = own.get("notes"), progress.step and self._own_notes()
         buffers = with_own_notes(tree.get("buffers", {}), (progress.step, self._rank), *notes)
-        self._load("model", parts.pop("model"), saved)
+        self.load_part("model", parts.pop("model"), saved)
         self.loaded_digest = self.digest() if any(unlanded) else 0
         self.average.before_landing(tree, unlanded)
         self.pod_shards.land(unlanded, tree.get("latest"))
@@ -471,7 +476,7 @@ class TrainingState:
         for name, part in parts.items():
             is_counting = self.awaits_script and progress.step == self.progress.step
             if not (is_counting and name in self.scripts_objects()):
-                self._load(name, part, saved)
+                self.load_part(name, part, saved)
         self._buffers.load_state_dict(buffers)
         if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.
             in_batches = round(progress.batches_seen * schedule.own_batch)
@@ -491,6 +496,7 @@ class TrainingState:
             progress.owes_evaluation = self.progress.owes_evaluation
         self.progress = progress
         self._description.load(tree)
+        self.has_new_weights = False
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
         return tree.get("stream")
@@ -500,6 +506,16 @@ class TrainingState:
             self.load(self.origin.read())
             if self.progress.step:  # The launch began further on in this stage, as from a stash.
                 return
+        if not self.is_within_stage:
+            before = self.digest()
+            self._take_over(tree, own_parts, recipe, unlanded)
+            self.has_new_weights = self.digest() != before
+        if "buffers" in self.keeps:
+            self._buffers.load_state_dict(tree.get("buffers", {}))
+        self.average.load({})
+        self._recipe.stages = [*recipe.get("stages", ()), self._recipe.stages[-1]]
+
+    def _take_over(self, tree: Any, own_parts: Any, recipe: Any, unlanded: Any) -> None:
         parts, saved = {**self._parts, **self.extra.objects}, tree["parts"]
         if missing := set(self._kept) - saved.keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))} to keep")
@@ -510,14 +526,10 @@ class TrainingState:
             if recipe:
                 self._recipe.require_same_optimizer(recipe)
             saved["optimizer"] = _with_options(saved["optimizer"], parts["optimizer"].state_dict())
-        with refusing_stale_copies(self._parameters, self._not_kept):
+        with refusing_stale_copies(self._parameters, self._not_kept, self._weights_used()):
             for name in self._kept:
-                self._load(name, parts[name], saved)
-        if "buffers" in self.keeps:
-            self._buffers.load_state_dict(tree.get("buffers", {}))
+                self.load_part(name, parts[name], saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
-        self.average.load({})
-        self._recipe.stages = [*recipe.get("stages", ()), self._recipe.stages[-1]]
 
     def _not_kept(self) -> dict[str, object]:
         """What holds tensors, and stays as a new stage's script has built it."""
@@ -527,7 +539,7 @@ class TrainingState:
         found["optimizer"] = self._parts["optimizer"].state_dict(), *attributes
         return {name: it for name, it in found.items() if name not in self._kept}
 
-    def _load(self, name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
+    def load_part(self, name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
         state = saved[name]
         if name in self.scripts_objects():
             present = part.state_dict()
