@@ -159,7 +159,10 @@ def drawing_under_accelerate(stop, forks=True):
         in_a_session,
         to_a_trained_weight,
         first_in_that_step,
-        pytest.param(to_a_large_model, marks=pytest.mark.xfail(strict=True, reason="it goes back")),
+        pytest.param(
+            to_a_large_model,
+            marks=pytest.mark.xfail(strict=True, raises=EOFError, reason="it goes back"),
+        ),
         under_accelerate,
         evaluating,
         drawing_before_and_after_the_signal,

@@ -46,7 +46,7 @@ def hugging_face(folder, case, is_stock):
     data[1]["labels"][: 8 if case == "no label" else 5] = -100
     kind = transformers.Trainer if is_stock else cotune.transformers.Trainer
     trainer = kind(model, arguments, train_dataset=data, eval_dataset=data[2:])
-    if case == "evaluation first":
+    if case == "evaluation first" and not is_stock:  # Stock's ranks would then train apart.
         trainer.evaluate()
     trainer.train()
     return whole_weights(model)

@@ -113,7 +113,9 @@ def test_large_state_that_differs_for_no_such_reason_is_refused():
         own_state.check_loadable(stash, rank=0)
 
 
-@pytest.mark.xfail(strict=True, reason="a rank's own part must fit in one message")
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="a rank's own part must fit in one message"
+)
 def test_large_state_that_begins_to_differ_between_two_checks_is_saved_for_each_rank():
     ranks = [Rank(rank, 9) for rank in (0, 1)]
     ranks[1].objects["large"].value += 1

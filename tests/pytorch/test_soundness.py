@@ -73,7 +73,9 @@ def test_a_loss_runs_away_once_it_has_leapt_over_its_own_leap(losses, runs_away)
     assert after(*[(loss, 0.1, 1) for loss in losses]).is_running_away == runs_away
 
 
-@pytest.mark.xfail(strict=True, reason="only later steps can show that such weights diverge")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only later steps can show that such weights diverge"
+)
 def test_weights_of_a_usual_size_that_give_no_finite_loss_are_refused():
     soundness = Soundness([weight := torch.ones(1)])
     soundness.trust()

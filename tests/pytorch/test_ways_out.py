@@ -438,7 +438,9 @@ def test_one_ranks_stash_will_do_for_ranks_that_split_the_data_themselves(launch
     assert [end[0] for end in launch.run(script, None, {"sharded": True, "state": {}})] == [[6]] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="only a launch on its machine sees a stash")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a launch on its machine sees a stash"
+)
 def test_a_launch_on_other_machines_goes_on_from_a_stashed_step(launch, tmp_path):
     launch.environment["COTUNE_GRACE"] = 4
     run_out(launch, script, signal_with_the_store_away, {"state": {}})

@@ -284,7 +284,9 @@ def test_a_setting_that_was_left_just_after_it_stalled_is_ruled_out():
     assert not any(is_ruled_out_after_a_short_stay(math.inf, seed=seed) for seed in range(5))
 
 
-@pytest.mark.xfail(strict=True, reason="the noise hides the fall that it would have made")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the noise hides the fall that it would have made"
+)
 def test_so_is_one_that_stalled_under_a_noisy_loss():
     assert is_ruled_out_after_a_short_stay(0.3, noise=0.2)
 

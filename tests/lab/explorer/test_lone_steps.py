@@ -43,7 +43,9 @@ def test_a_signal_in_a_cut_that_came_in_mid_step_costs_a_job_with_state_nothing(
         assert not given_up(world)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/pods-can-stash-different-steps.md"
+)
 def test_nor_does_one_that_came_just_as_the_first_rank_applied_the_step(monkeypatch):
     for seed in range(10):
         world = with_state(monkeypatch, "one trip", seed)

@@ -26,7 +26,9 @@ def test_a_new_lead_takes_it_in_only_once_there_is_room(monkeypatch, room_at):
     assert 3 in {each.rank for each in world.of(GenerationEntered)}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/caps-were-booked-for-the-wrong-jobs.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/caps-were-booked-for-the-wrong-jobs.md"
+)
 def test_nor_does_a_group_of_new_processes_take_it_in_before(monkeypatch):
     world = unsaved(steps=60)
     world.pods, world.extras = (0, 0, 0, 1), 1

@@ -112,7 +112,9 @@ def test_one_that_lacks_the_first_weights_fails_after_a_bounded_wait_and_names_r
     assert given_up(world) == [GivenUp(world.workers[0].model.applied[1], "silent")]
 
 
-NOWHERE = pytest.mark.xfail(strict=True, reason="rank 0's weights have reached no other machine")
+NOWHERE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rank 0's weights have reached no other machine"
+)
 
 
 @pytest.mark.parametrize("store_away_s", [0, pytest.param(6, marks=NOWHERE)])
@@ -557,7 +559,9 @@ def test_a_lead_that_is_fetching_the_state_leaves_the_save_to_another(monkeypatc
     assert world.of(CheckpointAcknowledged)[0].step == world.workers[1].model.applied[1]
 
 
-@pytest.mark.xfail(strict=True, reason="only a leader can acknowledge a checkpoint")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a leader can acknowledge a checkpoint"
+)
 def test_a_step_is_not_only_stashed_while_the_store_is_in_reach():
     world = unsaved()
     cut_off(world, CONTROLLER, 2, 1000)
@@ -829,7 +833,11 @@ def test_a_relaunch_waits_for_a_pod_that_applied_a_step_alone_if_the_other_side_
     assert min(entered(world)[1:]) >= 9
 
 
-@pytest.mark.xfail(strict=True, reason="one pod can apply a last step that the other does again")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="one pod can apply a last step that the other does again",
+)
 def test_a_step_that_one_side_of_a_partition_applied_is_not_done_again():
     for seed in range(10):
         assert entered(cut_at_a_commit(seed, isolates=True))[1] == 10
