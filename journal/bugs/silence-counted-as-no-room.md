@@ -12,3 +12,5 @@ There most endpoints must say that they are full, and each refusal costs one che
 Cost: less is thinned while a node is away. Time was not measured.
 
 Tests: `tests/cluster/test_room.py`, `tests/controller/test_older_checkpoints.py`, `tests/storage/test_answers.py`.
+
+A false report is K3, and is open. No check was built, as each that was considered does more harm. A trial of one shard passes where a whole checkpoint does not fit, or where only the job's key has a quota, and the job would then never get room for its newest steps. A trial of a whole checkpoint would cross the spine outside any grant. The job's own key can delete those checkpoints anyway. `test_a_false_report_of_a_full_s3_service_costs_no_checkpoint` is expected to fail.

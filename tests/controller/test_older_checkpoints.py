@@ -184,3 +184,15 @@ async def test_a_dead_job_that_is_cancelled_gives_none_up_for_room(make, how):
     await world.order(Cancel("job"))
     await run_short_of_room(world)
     assert await forkable(world, "job", saved) == before and len(before) > 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/silence-counted-as-no-room.md"
+)
+@with_store
+async def test_a_false_report_of_a_full_s3_service_costs_no_checkpoint(make):
+    runner, saved = await trained(world := make(), "job", 8)
+    before = [each.step for each in saved if world.holds(each)]
+    runner.do(runner.lead.ask_for_room(world.now))
+    await world.rest()
+    assert [each.step for each in saved if world.holds(each)] == before

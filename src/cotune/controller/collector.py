@@ -380,6 +380,6 @@ def _superseded(record: JobRecord, contents: Contents) -> list[str]:
     return doomed
 
 
-def _rank(record: JobRecord) -> tuple[int, Edition, bool]:
+def _rank(record: JobRecord) -> tuple[int, Edition, bool, tuple[float, str]]:
     """Orders all the records that a name has had."""
-    return record.life, record.edition, record.cancelled
+    return record.life, record.edition, record.cancelled, record.terms_given

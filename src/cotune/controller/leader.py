@@ -21,10 +21,12 @@ from cotune.controller.core.work import (
     Collect,
     Delete,
     Done,
+    Override,
     Reserve,
     Seed,
     Send,
     StepDown,
+    Weigh,
     Work,
 )
 from cotune.controller.guard import GuardedPolicy
@@ -172,6 +174,8 @@ class Leader:
             raise TermOver
         if isinstance(request, Reserve | Seed | Cancel):
             await self._file(request)
+        elif isinstance(request, Override | Weigh):
+            await self._file_terms(request.job)
         _log.info(
             "command_saved", command=type(request).__name__, job=getattr(request, "job", None)
         )
@@ -235,6 +239,13 @@ class Leader:
                     f" restore could undo it; repeat this once the store is back ({error})"
                 ) from None
             raise
+
+    async def _file_terms(self, job: str) -> None:
+        """If the store is away, the collector files them once it is back."""
+        if self._collector and (record := self.controller.record(now(), job)).checkpoints:
+            with contextlib.suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(_FILING_S):
+                    await self._collector.file(job, record)
 
     def _spares(self, job: str, findings: Findings) -> bool:
         return self._over or self.controller.spares(job, findings)

@@ -28,13 +28,18 @@ from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.terms import Limits
 
 
-def apply_command(now: float, job: Job, command: JobCommand) -> None:
-    """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
+def apply_command(now: float, job: Job, command: JobCommand, last_life: int, era: str) -> None:
+    """Raises `InputError`, having changed nothing, if the command cannot be obeyed.
+
+    No earlier job of the name had a life above `last_life`. `era` is the ledger's.
+    """
     match command:
         case Reserve():
             _require_unused(job)
             if not job.latest.life:
-                job.adopt(JobRecord(life=max(1, int(now * 1e6)), era=job.findings.era))
+                # Clocks may disagree, but only they tell of the lives that a restore has lost.
+                life = max(last_life + 1, int(now * 1e6))
+                job.adopt(JobRecord(life=life, era=job.findings.era))
         case Seed(checkpoint=checkpoint, own_step=own_step):
             checkpoint = replace(checkpoint, own_step=own_step)
             # A repeat is harmless, and follows a failover that hid the first one's success.
@@ -76,10 +81,12 @@ def apply_command(now: float, job: Job, command: JobCommand) -> None:
             if weight is not None and (fault := weight_fault(weight)):
                 raise InputError(fault)
             job.weigh(weight)
+            job.note_terms(now, era)
         case Override(terms=terms, resets=resets):
             _require_live(job)
             _require_room(job, terms)
             job.override(replace(NO_OVERRIDES if resets else job.overrides, **terms.given))
+            job.note_terms(now, era)
 
 
 def require_at_rest(job: Job, is_owing: bool) -> None:
@@ -102,8 +109,13 @@ def _require_unused(job: Job) -> None:
     # The seed itself is in the store by now, in generation 0.
     is_stored = any(each.generation for each in job.findings.strays)
     record = job.findings.merged(job.latest)
-    if any(record.edition) or job.seed or job.request or job.behind or is_stored:
+    if any(record.edition) or job.seed or job.request or job.behind:
         raise InputError(f"there is already a job named {job.name!r}")
+    if is_stored:
+        raise InputError(
+            f"there is already a job named {job.name!r} in the store; if that job was deleted, and"
+            " has uploaded since, repeat `cotune delete`"
+        )
     if job.cancelled or record.cancelled:
         raise InputError(f"the name {job.name!r} belongs to a cancelled job")
 

@@ -332,7 +332,7 @@ class Controller:
             raise InputError(f"an old job named {command.job!r} is still being deleted")
         if findings:
             job.survey(now, findings)
-        apply_command(now, job, command)
+        apply_command(now, job, command, self._retention.last_life, self.era)
         if isinstance(command, Weigh):
             self.tuner.reweigh(now, job)
         self.jobs[job.name] = job
@@ -361,8 +361,10 @@ class Controller:
 
     def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)
-        # A repeat is harmless, and follows a failover that hid the first one's success.
+        # A repeat may follow a failover that hid the first one's success, or a late upload.
         if self._retention.refusal(job or self._blank(now, name)):
+            if not (self.is_emptying(name) or findings.record or any(findings.unread)):
+                self._retention.forget(name, JobRecord())
             return
         if job is None:
             raise unknown_job(name, self.jobs)
@@ -528,7 +530,8 @@ class Controller:
         for job, position in batch.jobs.items():
             before = job.saved
             is_news = job.written(position) or job.saved.life != before.life
-            if is_news or job.saved.cancelled != before.cancelled:
+            has_new_terms = job.saved.checkpoints and job.saved.terms_given != before.terms_given
+            if is_news or has_new_terms or job.saved.cancelled != before.cancelled:
                 work.append(Collect(job.name, job.with_account(job.saved)))
             work.append(self._send(job))
             if job.request or job.decision or _is_ending(job) or job.is_catching_up:

@@ -71,8 +71,8 @@ class Findings(Struct, frozen=True):
         if theirs is None:
             return False
         if not ours.has_begun:
-            # A life is the time of the fork, which cannot take the name of a cancelled job.
-            return ours.cancelled and theirs.life > ours.cancelled_at * 1e6
+            # A fork cannot take the name of a cancelled job.
+            return ours.cancelled and theirs.life > ours.rank_of_life
         if theirs.life or ours.life:
             return theirs.life > ours.life
         # Releases up to 0.3.0 gave a fork no life, so it shows only as a past that does not fit.
@@ -96,6 +96,14 @@ class Findings(Struct, frozen=True):
             return ours
         if theirs.cancelled and not ours.cancelled:
             ours = replace(ours, cancelled=True, cancelled_at=theirs.cancelled_at)
+        # This era's ledger has lost nothing, though a leader of 0.6.0 drops `terms_given`.
+        if theirs.terms_given > ours.terms_given and theirs.terms_given[1] != self.era:
+            ours = replace(
+                ours,
+                weight=theirs.weight,
+                overrides=theirs.overrides,
+                terms_given=theirs.terms_given,
+            )
         if (theirs.life, theirs.edition) <= (ours.life, ours.edition):
             return self._completed(ours, theirs) if ours.lacks_earlier else ours
         is_later = theirs.number > ours.number and theirs.generation >= ours.generation

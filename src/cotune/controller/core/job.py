@@ -79,6 +79,7 @@ class Job:
         self.confirmed = record.confirmed
         self.proven = record.proven
         self.pinned, self.weight, self.overrides = record.pinned, record.weight, record.overrides
+        self._terms_given = record.terms_given
         self.cancelled = record.cancelled
         self.lapsed, self._last_words = record.lapsed, record.last_words
         self._silent_s = record.silent_s
@@ -564,6 +565,11 @@ class Job:
     def override(self, overrides: Overrides) -> None:
         self.overrides = overrides
 
+    def note_terms(self, now: float, era: str) -> None:
+        """They outrank all earlier ones, whichever clock dated those."""
+        last, _ = max(self._terms_given, self.findings.merged(self.latest).terms_given)
+        self._terms_given = max(now, last + 1), era
+
     def cancel(self) -> None:
         self.cancelled, self.rations = True, Rations(self.rations.share)
         self._ask(None)
@@ -631,8 +637,10 @@ class Job:
                 record.pinned,
             )
             self.lapsed, self.concluded = record.lapsed, record.concluded
-            self.rations, self.weight = record.rations, record.weight
-            self.overrides = record.overrides
+            self.rations = record.rations
+            if record.terms_given >= self._terms_given:
+                self.weight, self.overrides = record.weight, record.overrides
+                self._terms_given = record.terms_given
             self.cancelled |= record.cancelled
             if (theirs := self.findings.record) and theirs.account:
                 self.books.account = theirs.account
@@ -673,6 +681,7 @@ class Job:
             pinned=self.pinned,
             weight=self.weight,
             overrides=self.overrides,
+            terms_given=self._terms_given,
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             last_words=self._last_words,

@@ -80,6 +80,8 @@ class FleetRecord(Struct, frozen=True):
     dooms: tuple[Doom, ...] = ()
     # Of all the jobs that have been forgotten.
     usage: dict[str, Usage] = {}
+    # No forgotten job's `rank_of_life` was higher.
+    last_life: int = 0
 
 
 class Memory(Struct, frozen=True):
@@ -149,6 +151,13 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     # The rest of the newest generation's doors; and those that it left behind, with its state.
     holders: tuple[Address, ...] = ()
     earlier_holders: tuple[Address, ...] = ()
+    # When an operator last set `weight` or `overrides`, which only rises; and the ledger's era.
+    terms_given: tuple[float, str] = (0.0, "")
+
+    @property
+    def rank_of_life(self) -> int:
+        """A later fork of its name has a higher life. One that never began goes by its cancel."""
+        return self.life if self.has_begun else int(self.cancelled_at * 1e6)
 
     @property
     def is_live(self) -> bool:

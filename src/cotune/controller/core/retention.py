@@ -70,6 +70,7 @@ class Retention:
         self._totals: Totals | None = None
         self._usages: dict[str, dict[str, Usage]] = {}
         self._forgotten_usage = fleet.usage
+        self.last_life = max([fleet.last_life, *(doom.life for doom in fleet.dooms)])
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
@@ -98,7 +99,9 @@ class Retention:
     def forget(self, name: str, record: JobRecord) -> None:
         """The next write takes it from the ledger. Only then are its objects deleted."""
         self.uncollected[name] = Doom.of(name, record)
-        self.forgotten.append(xxh3_64_intdigest(name.encode()))
+        self.last_life = max(self.last_life, record.rank_of_life)
+        if not (record.is_blank and self.has_forgotten(name)):
+            self.forgotten.append(xxh3_64_intdigest(name.encode()))
         self._unwritten.append(name)
         self._forgotten_usage = total_usage([self._forgotten_usage, record.usage])
 
@@ -120,6 +123,7 @@ class Retention:
             forgotten=tuple(self.forgotten),
             dooms=tuple(filter(None, self.uncollected.values())),
             usage=self._forgotten_usage,
+            last_life=self.last_life,
         )
 
     def revive(self, name: str, now: float, fleet: FleetSpec) -> Job | None:

@@ -211,13 +211,18 @@ class Store:
             await self._patiently("delete old checkpoints", attempt, patient)
 
     async def empty(self, seen: Contents | None = None) -> None:
+        """On store nodes, its ticket's own objects go too, as nothing else could free them."""
         await self.delete((seen or await self.contents()).keys)
+        if isinstance(self._backend, Nodes):
+            keys, _ = await self._patiently("list objects", partial(self._backend.names, ""))
+            await self.delete(key for key in keys if not key.startswith(self._folder))
 
     async def require_empty(self) -> None:
         """A snapshot of 0.5.0 does not say whose it is, so would pass for a later job's."""
 
         async def attempt() -> None:
-            if not await self._backend.is_empty(self._folder):
+            prefix = "" if isinstance(self._backend, Nodes) else self._folder
+            if not await self._backend.is_empty(prefix):
                 raise Failure("some of its objects are left")
 
         await self._patiently("free a deleted job's name", attempt)
@@ -233,12 +238,16 @@ class Store:
     async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
         """Copy another job's checkpoint into this job's bucket, one shard at a time.
 
-        The names are new, so a late deletion of an earlier copy cannot take this one.
+        The names are new, so a late deletion of an earlier copy cannot take this one. Store nodes
+        delete by stamp, so there a repeat takes an earlier try's names, and with them no more room.
         """
-        shards = []
+        shards, earlier = [], dict[str, str]()
+        if isinstance(self._backend, Nodes):
+            tried = (await self.contents(partly=True)).snapshots.get((generation, manifest.step))
+            earlier = {digest: key for key, digest in hashed(tried or ()).items()}
         for each in manifest.shards:
             upload = await self._named(f"{generation}/{manifest.step}", await source.get(each))
-            upload.key = tagged(upload.key)
+            upload.key = earlier.pop(upload.digest, None) or tagged(upload.key)
             shards.append(await self._put(upload))
         return Manifest(generation, manifest.step, tuple(shards))
 
