@@ -17,7 +17,14 @@ from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.torch.ranks import DEFAULT_MASTER, find_ranks, groups_hosts, groups_store, number
-from cotune.transport.hosts import EVERYWHERE, address_towards, addresses_on, is_among, own_names
+from cotune.transport.hosts import (
+    EVERYWHERE,
+    address_towards,
+    addresses_on,
+    is_among,
+    is_loopback,
+    own_names,
+)
 from cotune.transport.uplink import locate
 from cotune.worker.placement import GRACE_S, QUORUM, Placement
 
@@ -183,7 +190,10 @@ class Launch:
 
     def _lead_host(self) -> str:
         """Like PyTorch's own store, rank 0 of several machines listens on all of its addresses."""
-        return self.master.host if self.rank or self.on_one_machine else EVERYWHERE
+        own = self.environment.get("COTUNE_HOST", "")
+        # Only rank 0's machine need see it on loopback, but nobody else could then call its worker.
+        is_alone = self.on_one_machine or (is_loopback(own) and is_loopback(self.master.host))
+        return self.master.host if self.rank or is_alone else EVERYWHERE
 
     @property
     def _is_surely_local(self) -> bool:

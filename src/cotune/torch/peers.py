@@ -26,6 +26,7 @@ from torch.distributed.distributed_c10d import _world
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import derive_key
 from cotune.transport import tcp
+from cotune.transport.hosts import is_loopback, listening_address
 from cotune.transport.sockets import close_in_children
 
 # On a line, any other word is a signal's number.
@@ -207,7 +208,9 @@ class _Seal:
 
 
 def _connect(host: str, secret: bytes) -> tuple[list[socket.socket], _Seal]:
-    """Rank 0 listens only until all have come."""
+    """Rank 0 listens only until all have come, and only on loopback if all call it there."""
+    called: list[Any] = [None] * dist.get_world_size()
+    dist.all_gather_object(called, host)
     if dist.get_rank():
         told: list[Any] = [None, None]
         dist.broadcast_object_list(told)
@@ -215,10 +218,12 @@ def _connect(host: str, secret: bytes) -> tuple[list[socket.socket], _Seal]:
         line = socket.create_connection((host, port), _CONNECT_S)
         seal.send(line, b"rank", dist.get_rank())
         return [line], seal
-    both = socket.has_dualstack_ipv6()
+    address = listening_address(host) if set(called) == {host} and is_loopback(host) else ""
+    both = socket.has_dualstack_ipv6() and not address
     family, others = socket.AF_INET6 if both else socket.AF_INET, dist.get_world_size() - 1
     lines: dict[int, socket.socket] = {}
-    with socket.create_server(("", 0), family=family, backlog=others, dualstack_ipv6=both) as door:
+    door = socket.create_server((address, 0), family=family, backlog=others, dualstack_ipv6=both)
+    with door:
         door.settimeout(_CONNECT_S)
         seal = _Seal(secret, launch := os.urandom(32).hex())
         dist.broadcast_object_list([door.getsockname()[1], launch])
