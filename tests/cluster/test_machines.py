@@ -136,7 +136,9 @@ def test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_machines(
         assert asyncio.run(await_turn()) == rejoin.Join(1, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="conda-forge has no etcd later than 3.4.16"
+)
 def test_the_fetched_etcd_is_one_that_would_be_taken_from_path():
     series, _, patch = programs._PACKAGES[0].removeprefix("etcd=").rpartition(".")
     assert int(patch) >= programs.LOWEST_ETCD[series]
@@ -180,7 +182,6 @@ def test_no_terms_are_given_while_a_replica_would_drop_them(monkeypatch, tmp_pat
             asyncio.run(admin.issue_ticket(cluster, "job", **given))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its release is not kept")
 def test_nor_while_a_replica_that_has_never_run_this_release_is_down(monkeypatch, tmp_path):
     reports = [NodeReport(state="serving", machine="a")] * 2 + [Unreachable("is down")]
     monkeypatch.setattr(admin, "gather_reports", AsyncMock(return_value=reports))

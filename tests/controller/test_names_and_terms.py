@@ -1,4 +1,4 @@
-"""A name's jobs keep their order on any clock, a deletion frees all, and terms outlast a restore."""
+"""A name's jobs keep their order, a deletion frees all, and terms outlast a restore."""
 
 import pytest
 from msgspec.structs import replace

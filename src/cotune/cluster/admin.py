@@ -15,6 +15,7 @@ from cotune.cluster.calls import (
 )
 from cotune.cluster.files import lock_holder
 from cotune.cluster.model import Cluster, Node, S3Key
+from cotune.cluster.peer_releases import releases_in
 from cotune.cluster.revoking import revoked_jobs
 from cotune.cluster.status import (
     as_it_runs,
@@ -27,6 +28,7 @@ from cotune.cluster.store.membership import saved_members, with_saved_stores
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import JOB
 from cotune.core.overrides import NO_OVERRIDES, Overrides
+from cotune.core.releases import UNNAMED
 from cotune.core.tickets import FORMAT_WITH_TERMS, TICKET_FORMAT, Ticket
 from cotune.storage.checkpoints import Store, StoreError
 
@@ -114,9 +116,16 @@ async def issue_ticket(
 
 async def require_terms_kept(cluster: Cluster) -> None:
     nodes = cluster.nodes_of("controller")
-    for node, report in zip(nodes, await gather_reports(cluster, nodes), strict=True):
+    reports, why = await gather_reports(cluster, nodes), "a leader of 0.5.1 drops terms and owners"
+    for node, report in zip(nodes, reports, strict=True):
         if isinstance(report, NodeReport) and not report.machine:
-            raise InputError(f"upgrade {node} first: a leader of 0.5.1 drops terms and owners")
+            raise InputError(f"upgrade {node} first: {why}")
+    if all(isinstance(report, Unreachable) for report in reports):
+        raise CotuneError("no replica answers; see `cotune status`")
+    last = releases_in(reports, {})
+    for node, report in zip(nodes, reports, strict=True):
+        if isinstance(report, Unreachable) and last.get(node.number, UNNAMED) <= UNNAMED:
+            raise InputError(f"start {node} first, as it is not known to be upgraded: {why}")
 
 
 def check_job_name(job: str, whose: str = "a job's") -> None:

@@ -42,6 +42,8 @@ class TellMembers(Struct, tag=True):
     """The operator's word that these store nodes are leaving, or have left."""
 
     members: tuple[Member, ...]
+    # This one begins to drain, unless too few would stay.
+    may_drain: int | None = None
 
 
 class Revoke(Struct, tag=True):
@@ -91,6 +93,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     is_broken: bool = False
     # It has Garage's files, and has yet to change any.
     is_unmoved: bool = False
+    # What a replica knows each to have run last. Those up to 0.6.0 do not say.
+    releases: dict[int, Release] | None = None
     # The caller fills this in, from the envelope.
     release: Release = UNNAMED
 

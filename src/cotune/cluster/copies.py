@@ -4,14 +4,17 @@ Each member that it runs gets a new folder. That folder becomes the copy when it
 and only then are older ones deleted, so a crash at any moment leaves a whole copy.
 """
 
+import contextlib
 import errno
 import json
 import os
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.children import ProgramFailed, output_of
@@ -21,12 +24,17 @@ from cotune.core.errors import CotuneError
 from cotune.storage.rejoin import Position
 
 # Releases up to 0.3.0 wrote 1. They would drop what they do not know of a record, so must not run.
-DISK_FORMAT = 2
+# Those up to 0.6.0 read 2, which a disk keeps until no replica runs one of them. 0.5.1 would serve
+# on it, and then fail on the records whenever it led.
+DISK_FORMAT, _EARLIER_FORMAT = 3, 2
 # An epoch as high as this is a reading of the clock, which only a restore or an override takes.
 _CLOCKED_EPOCH = 10**9
 
 # etcd sets aside two files of its log.
-_LOG_BYTES = 2 * 64_000_000
+_LOG_FILE_BYTES = 64_000_000
+_LOG_BYTES = 2 * _LOG_FILE_BYTES
+# For the store's records, for logs, and for uploads that pass their check of room together.
+_SLACK_BYTES = 48 << 20
 
 _log = structlog.get_logger()
 
@@ -126,11 +134,17 @@ class LedgerCopies:
     def seal(self, folder: Path, epoch: int, blank: bool = False, restored: bool = False) -> None:
         """Make `folder` the copy. It must hold every saved write that the last one did."""
         make_folder(folder)
-        write_private(folder / "seal", encode_checked(Seal(DISK_FORMAT, epoch, blank, restored)))
+        form = max(current[1].format if (current := self._current()) else 0, _EARLIER_FORMAT)
+        write_private(folder / "seal", encode_checked(Seal(form, epoch, blank, restored)))
         for older in self._folders():
             if older != folder:
                 (older / "seal").unlink(missing_ok=True)
                 shutil.rmtree(older)
+
+    def bar_earlier_releases(self) -> None:
+        if (current := self._current()) and current[1].format == _EARLIER_FORMAT:
+            folder, seal = current
+            write_private(folder / "seal", encode_checked(replace(seal, format=DISK_FORMAT)))
 
     def found(self) -> None:
         """Give an empty disk a blank ledger, which any real copy outranks."""
@@ -161,6 +175,28 @@ class LedgerCopies:
                 raise CotuneError(f"{folder} has format {seal.format}; this reads {DISK_FORMAT}")
             return folder, seal
         return None
+
+
+def room_to_restart(disks: Iterable[Path], beside: Path) -> int:
+    """What those of these replicas need free, once stopped, that share a file system with a folder.
+
+    They start one at a time. Each makes a log, a database and a snapshot beside its old copy, and
+    keeps one more file of the log than it had.
+    """
+    sizes = []
+    for disk in disks:
+        with contextlib.suppress(OSError):
+            if disk.stat().st_dev == beside.stat().st_dev:
+                sizes.append(max(map(_size_of_database, disk.iterdir()), default=0))
+    if not sizes:
+        return 0
+    return (len(sizes) + 1) * _LOG_FILE_BYTES + 2 * max(sizes) + _SLACK_BYTES
+
+
+def _size_of_database(folder: Path) -> int:
+    with contextlib.suppress(OSError):
+        return _database(folder).stat().st_size
+    return 0
 
 
 async def revision_of(database: Path, series: str) -> int:

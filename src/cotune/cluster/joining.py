@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import re
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -22,6 +23,8 @@ POLL_S = 0.05
 
 # etcd admits one learner at a time. One that has crashed is put out after this long.
 _STALE_LEARNER_S = 1.0
+# So is one that is slow, after this long, or it would keep every sound replica out.
+PATIENCE_S = 8.0
 # Of two changes proposed at once, etcd drops one without a word. So each is tried again soon, and
 # judged by the list of members, not by the reply.
 _CHANGE_TIMEOUT_S = 0.4
@@ -36,10 +39,17 @@ class JoinFailed(CotuneError):
 class Joining:
     """Talks to one serving member, and only while that is in the etcd cluster that it reported."""
 
-    def __init__(self, cluster: Cluster, replica: int, through: Member, etcd_cluster: int) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        replica: int,
+        through: Member,
+        etcd_cluster: int,
+        patience_s: float = PATIENCE_S,
+    ) -> None:
         self._cluster, self._through, self._etcd_cluster = cluster, through, etcd_cluster
         self._name, self._url = member_name(replica), peer_url(cluster, replica)
-        self._id = 0
+        self._id, self._patience_s = 0, patience_s
 
     async def enrol(self) -> dict[str, str]:
         """Replace our old member by a learner. Returns each member's peer URL."""
@@ -129,11 +139,14 @@ class Joining:
 
     async def _await_other_learner(self) -> None:
         polls_to_check = round(_STALE_LEARNER_S / POLL_S)
+        due: dict[int, float] = {}
         for polls in itertools.count(1):
             others = [m for m in await self._members() if m.isLearner and not self._is_ours(m)]
             if not others:
                 return
-            if polls % polls_to_check == 0 and not await self._is_joining(others[0]):
+            now = time.monotonic()
+            is_late = now > due.setdefault(others[0].ID, now + self._patience_s)
+            if is_late or (polls % polls_to_check == 0 and not await self._is_joining(others[0])):
                 await self._remove(others[0].ID)
             await asyncio.sleep(POLL_S)
 

@@ -25,14 +25,15 @@ from cotune.cluster.calls import (
 from cotune.cluster.children import Child
 from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.etcd import Etcd, await_snapshot
-from cotune.cluster.joining import POLL_S, Joining
+from cotune.cluster.joining import PATIENCE_S, POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.peer_releases import PeerReleases
 from cotune.cluster.programs import require_sound_etcd, this_machine
 from cotune.cluster.tasks import race
 from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
-from cotune.core.releases import RELEASE, Release
+from cotune.core.releases import RELEASE, UNNAMED
 from cotune.storage import rejoin
 from cotune.storage.ledger.checksum import read_checked
 from cotune.storage.ledger.members import LedgerDamaged, Members
@@ -49,6 +50,7 @@ _SLOW_REPORT_S = 3.0
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 5.0
 _OVERRIDE_LASTS_S = 30.0
+_LONGEST_PATIENCE_S = 600.0
 _NEARLY_FULL_BYTES = 8 << 20
 _READ = rpc.RangeRequest(key=b"probe", count_only=True)
 
@@ -71,8 +73,10 @@ class LedgerSupervisor:
         self._excused: tuple[int, ...] = ()
         self._excused_until = 0.0
         self._reports: Sequence[NodeReport | Unreachable] = ()
-        # Of each replica, when it last answered.
-        self._releases: dict[int, Release] = {}
+        self._releases = PeerReleases(cluster.disk(Node("controller", replica)))
+        # For another learner. It doubles whenever ours does not get through, or two slow replicas
+        # would put each other out for good.
+        self._patience_s = PATIENCE_S
         self._wait = rejoin.Wait("nothing-to-do")
         # Why its member last stopped, until it serves again; and whether it is between two tries.
         self._failure, self._resting = "", False
@@ -94,6 +98,8 @@ class LedgerSupervisor:
                 pause = next(waits)
                 self._failure = str(error) or "timed out"
                 _log.warning("member_stopped", why=self._failure)
+                with contextlib.suppress(CotuneError, OSError):  # Another may need the room.
+                    self._copies.drop_drafts()
             self._enter(Phase.STARTING)
             self._resting = True
             await asyncio.sleep(pause)
@@ -104,11 +110,13 @@ class LedgerSupervisor:
             _log.warning("overridden", replicas=request.numbers)
             self._excused = (*self._still_excused, *request.numbers)
             self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
-        return msgspec.structs.replace(self._describe(), machine=this_machine())
+        releases = self._releases.known
+        return msgspec.structs.replace(self._describe(), machine=this_machine(), releases=releases)
 
     def has_older_peer(self) -> bool:
         """One that is down counts too: it may come back as it was, and lead."""
-        return any(release < RELEASE for release in self._releases.values())
+        others = {node.number for node in self._cluster.nodes_of("controller")} - {self._replica}
+        return any(self._releases.known.get(number, UNNAMED) < RELEASE for number in others)
 
     @property
     def _still_excused(self) -> tuple[int, ...]:
@@ -134,9 +142,10 @@ class LedgerSupervisor:
         timeout = _SLOW_REPORT_S if is_stuck else REPORT_TIMEOUT_S
         nodes = self._cluster.nodes_of("controller")
         self._reports = await gather_reports(self._cluster, nodes, timeout)
-        for number, report in enumerate(self._reports):
-            if isinstance(report, NodeReport):
-                self._releases[number] = report.release
+        self._releases.learn(self._reports)
+        if all(isinstance(it, NodeReport) and it.releases is not None for it in self._reports):
+            with contextlib.suppress(OSError):
+                self._copies.bar_earlier_releases()
         reports = [each.ledger if isinstance(each, NodeReport) else None for each in self._reports]
         reports[self._replica] = self._report()
         excused = self._still_excused
@@ -198,10 +207,11 @@ class LedgerSupervisor:
     async def _join(self, through: int) -> AsyncIterator[Child]:
         report = self._reports[through]
         assert isinstance(report, NodeReport)
-        guide = self._members.all[through]
-        joining = Joining(self._cluster, self._replica, guide, report.etcd_cluster)
+        guide, patience_s = self._members.all[through], self._patience_s
+        joining = Joining(self._cluster, self._replica, guide, report.etcd_cluster, patience_s)
         folder = self._copies.draft()
         peer_urls = await joining.enrol()
+        self._patience_s = min(2 * patience_s, _LONGEST_PATIENCE_S)
         async with contextlib.AsyncExitStack() as stack:
             etcd = await stack.enter_async_context(self._etcd.join(folder, peer_urls))
             await race(joining.catch_up(self._own), await_snapshot(folder), etcd.raise_when_ended())
@@ -213,6 +223,7 @@ class LedgerSupervisor:
             await _while_alive(etcd, joining.catch_up(self._own))
             self._copies.seal(folder, self._epoch)
             await _while_alive(etcd, joining.promote())
+            self._patience_s = PATIENCE_S
             yield etcd
 
     async def _await_stop(self) -> None:

@@ -16,10 +16,11 @@ from cotune.cluster.calls import NodeReport, TellMembers, Unreachable, gather_re
 from cotune.cluster.files import drafting
 from cotune.cluster.folder import FILE_NAME, check_file, find_cluster, free_port
 from cotune.cluster.model import Cluster, Node
-from cotune.cluster.schema import FEWEST_STORES, StoreTable
+from cotune.cluster.schema import StoreTable
 from cotune.cluster.status import as_it_runs, as_told
+from cotune.cluster.store.membership import why_it_must_stay
 from cotune.core.errors import CotuneError, InputError
-from cotune.storage.checkpoints.nodes.directory import Directory, State
+from cotune.storage.checkpoints.nodes.directory import Directory, State, merged
 from cotune.transport.hosts import is_local, is_loopback
 
 _POLL_S = 0.5
@@ -67,10 +68,16 @@ async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str],
     cluster = await _running(cluster, half_will_do=True)
     if (node := cluster.node(name)).kind != "store":
         raise InputError(f"only a store node can be drained, not {node}")
-    if len(staying := _staying(cluster, node)) < FEWEST_STORES:
-        raise InputError(f"{FEWEST_STORES} store nodes must stay; first run `cotune add-store`")
-    if len(set(staying) & set(cluster.counted)) < 2:
-        raise InputError("two must stay that are not overridden; first run `cotune add-store`")
+    _require_spare(cluster, node)
+    # Drains that begin together all ask the same node first, which takes them one at a time.
+    asking = TellMembers(cluster.told, may_drain=node.number)
+    for first in sorted(set(cluster.nodes_of("store")) & set(cluster.counted)):
+        [answer] = await gather_reports(cluster, [first], _TIMEOUT_S, asking)
+        if isinstance(answer, NodeReport):
+            break
+    else:
+        raise CotuneError("no store node answers; see `cotune status`")
+    _require_spare(cluster := as_told(cluster, [answer]), node)
 
     async def tell(state: State) -> dict[Node, NodeReport | Unreachable]:
         """It follows the adds, drains and overrides that come meanwhile."""
@@ -98,6 +105,11 @@ async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str],
         _write_stores(cluster, tuple(tables))
     except InputError as error:
         say(f"{error}\nCopy a newer {FILE_NAME} here, and give {node} `removed = true` in it.")
+
+
+def _require_spare(cluster: Cluster, node: Node) -> None:
+    if why := why_it_must_stay(merged(cluster.store_members, cluster.told), node.number):
+        raise InputError(f"{why}; first run `cotune add-store`")
 
 
 def _staying(cluster: Cluster, drained: Node) -> list[Node]:

@@ -68,6 +68,22 @@ async def test_so_it_reads(tmp_path, monkeypatch, later, port):
         assert await Store(cluster.store_access("job")).get(shard) == b"weights"
 
 
+@pytest.mark.parametrize("later", [REVOKED, Unreachable("it is cut off")])
+@pytest.mark.parametrize("port", ["own", "s3"])
+@synchronous
+async def test_so_it_lists(tmp_path, monkeypatch, later, port):
+    monkeypatch.setattr(revoking, "_FRESH_S", 0)
+    async with store_that_hears(tmp_path, monkeypatch, news := [NOTHING]) as (cluster, shard):
+        store = store_of(cluster, patience=0)
+        assert (await store.contents()).keys == (shard.key,)
+        news.append(later)
+        if port == "s3":
+            assert (await s3(cluster, "GET", "?list-type=2"))[0] in (403, 503)
+        else:
+            with pytest.raises(StoreError):
+                await store.contents()
+
+
 @synchronous
 async def test_a_cut_off_node_takes_a_save_but_asks_first_once_it_can(tmp_path, monkeypatch):
     monkeypatch.setattr(revoking, "_FRESH_S", 0, raising=False)
@@ -95,7 +111,9 @@ async def test_most_store_nodes_may_have_been_overridden_and_prove_nothing(tmp_p
 
 
 @pytest.mark.xfail(
-    strict=True, reason="journal/bugs/a-cut-off-node-takes-a-revoked-tickets-shards.md"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/a-cut-off-node-takes-a-revoked-tickets-shards.md",
 )
 @synchronous
 async def test_a_node_that_cannot_know_of_a_revocation_takes_no_shard(tmp_path, monkeypatch):

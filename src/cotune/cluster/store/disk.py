@@ -56,6 +56,8 @@ class Disk:
         self.health = Health(self._incoming, root)
         self.held: dict[bytes, Object] = {}
         self.held_bytes = 0
+        # What the replicas on the same file system need free.
+        self.ledger_bytes = 0
         # Kept until the object is safe elsewhere, as a damaged copy is better than none.
         self.damaged: dict[bytes, Object] = {}
         # Each with the Unix time of its deletion.
@@ -117,7 +119,8 @@ class Disk:
     def spare_bytes(self) -> int:
         """What uploads may still take. The objects may lie on a file system of their own."""
         free, total = _room(self.data)
-        return free - min(_MOST_KEPT_BYTES, total // _KEPT_PART)
+        kept = min(_MOST_KEPT_BYTES, total // _KEPT_PART)
+        return free - max(kept, self.ledger_bytes)
 
     @property
     def knows_its_room(self) -> bool:

@@ -16,8 +16,9 @@ from msgspec.structs import replace
 from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import write_private
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.schema import FEWEST_STORES
 from cotune.core.tickets import Address
-from cotune.storage.checkpoints.nodes.directory import Member, merged
+from cotune.storage.checkpoints.nodes.directory import Member, State, merged
 
 FILE_NAME = "members.json"
 _READING_S = 2.0
@@ -68,6 +69,16 @@ def with_saved_stores(cluster: Cluster) -> Cluster:
     )
 
 
+def why_it_must_stay(members: Iterable[Member], number: int) -> str:
+    """Empty if it may drain."""
+    staying = [each for each in members if each.state == State.ACTIVE and each.number != number]
+    if len(staying) < FEWEST_STORES:
+        return f"{FEWEST_STORES} store nodes must stay"
+    if sum(not each.is_overridden for each in staying) < 2:
+        return "two must stay that are not overridden"
+    return ""
+
+
 class Membership:
     """`number` is None for a replica's."""
 
@@ -106,6 +117,10 @@ class Membership:
     def override(self, numbers: Collection[int]) -> None:
         lost = [each for each in self.members if each.number in numbers]
         self.learn(replace(each, overrides=each.overrides | 1) for each in lost)
+
+    def drain_if_spare(self, number: int) -> None:
+        if number in self._by_number and not why_it_must_stay(self.members, number):
+            self.learn([replace(self[number], state=State.DRAINING)])
 
     def note_answer(self, asked: Member) -> None:
         """It ends only an override that came before the question."""

@@ -9,9 +9,11 @@ import structlog
 from msgspec import UNSET
 
 from cotune.cluster.calls import Excuse, NodeReport, NodeState, Request, TellMembers
+from cotune.cluster.copies import room_to_restart
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.store import peers
 from cotune.cluster.store.caps import store_caps
+from cotune.cluster.store.direct import on_disk
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.migration import GetBlock, GetCatalog, Migration
@@ -49,13 +51,14 @@ _MAX_RECORD_BYTES = 64 << 10
 # Far longer than the lowest grant holds up a frame.
 _UPLOAD_SILENCE_S = 600.0
 _COPY_SILENCE_S = 7.0
+_LEDGER_CHECK_S = 5.0
 # A node that is short of processor time would else spend it all on its queue's heartbeats.
 _PAUSE_PER_LATENESS, _LONGEST_PAUSE_S = 10, 5.0
 
 _OfTheDisk = Put | Copy | Get | Delete
 _OfJobs = _OfTheDisk | List
 _OfPeers = GetNews | GetCatalog | GetBlock
-_ACTS: dict[type, Act] = {Put: "add", Get: "read", Delete: "remove"}
+_ACTS: dict[type, Act] = {Put: "add", Get: "read", List: "read", Delete: "remove"}
 
 _log = structlog.get_logger()
 
@@ -93,9 +96,17 @@ class StoreNode:
         s3 = S3Port(self._cluster, self._revocations, self._membership.own.pod)
         try:
             async with s3.opened(self._cluster.file.stores[self._number].address):
-                await beside(race(self._peers.run(), self._repair.run()), self._migration.run())
+                upkeep = race(self._leave_room(), self._peers.run(), self._repair.run())
+                await beside(upkeep, self._migration.run())
         finally:
             await finish(*self._callers)
+
+    async def _leave_room(self) -> None:
+        """With no ledger, no command could free a full store."""
+        disks = [self._cluster.disk(node) for node in self._cluster.nodes_of("controller")]
+        while True:
+            self._disk.ledger_bytes = await on_disk(room_to_restart, disks, self._disk.data)
+            await asyncio.sleep(_LEDGER_CHECK_S)
 
     def take(self, session: Session) -> bool:
         """Serves a job or another node. Others are the supervisor's."""
@@ -111,6 +122,8 @@ class StoreNode:
             self._membership.override(request.numbers)
         elif isinstance(request, TellMembers):
             self._membership.learn(request.members)
+            if request.may_drain is not None:
+                self._membership.drain_if_spare(request.may_drain)
         return self._describe()
 
     def _hang_up(self, identity: str) -> None:
