@@ -247,7 +247,7 @@ class Store:
             earlier = {digest: key for key, digest in hashed(tried or ()).items()}
         for each in manifest.shards:
             upload = await self._named(f"{generation}/{manifest.step}", await source.get(each))
-            upload.key = earlier.pop(upload.digest, None) or tagged(upload.key)
+            upload.key = earlier.pop(upload.digest, "") or tagged(upload.key)
             shards.append(await self._put(upload))
         return Manifest(generation, manifest.step, tuple(shards))
 
