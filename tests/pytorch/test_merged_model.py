@@ -1,10 +1,13 @@
-"""A script may merge its adapter in the loop, once it has said that the last step is done."""
+"""A script may merge its adapter in the loop. No checkpoint holds the merged model."""
 
 import numpy as np
+import pytest
 import torch
 from torch.nn.utils import parametrizations, parametrize
 
-from cotune.torch import Session
+from cotune.history.events import CheckpointAcknowledged
+from cotune.history.files import read_history
+from cotune.torch import Session, boundary
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
@@ -31,3 +34,51 @@ def test_the_checkpoint_has_the_trained_model(issue_ticket, tmp_path):
     launcher.run(merging, 6, [0])
     unbroken = Launcher(tmp_path, "ddp").run(merging, 9, [0, 1])
     np.testing.assert_allclose(launcher.run(merging, 9, [0, 1]), unbroken, atol=1e-6)
+
+
+def merging_unsaid(steps, then="", merges_at=None):
+    """With no `step_done()` first. Its scheduler steps after each commit."""
+    boundary._FEW_VALUES *= then != "no room"
+    torch.manual_seed(0)
+    model = parametrizations.weight_norm(torch.nn.Linear(3, 2))
+    model.register_buffer("count", torch.zeros(1))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.5)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.8)
+    options = {"max_steps": steps, "pin": (32, 1), "shared": {"scheduler": scheduler}}
+    session = Session(model, optimizer, **options)
+    for step in session.steps():
+        for _ in step:
+            (loss := model(torch.eye(3)).square().sum()).backward()
+            step.record(loss)
+        if not step.commit().applied:
+            continue
+        scheduler.step()
+        model.bias.data *= 0.5 if then == "weight" else 1
+        model.count += then == "buffer"
+        if session.own_steps == (merges_at or steps):
+            if then != "cast":
+                parametrize.remove_parametrizations(model, "weight")
+            model.bfloat16() if then == "cast" else None
+            session.step_done() if then == "says so late" else None
+    return weights(model.float())
+
+
+@pytest.mark.parametrize("then", ["", "cast", "says so late"])
+def test_so_it_has_with_no_word_from_the_script(issue_ticket, tmp_path, then):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    merged = launcher.run(merging_unsaid, 3, then)
+    assert len(merged[0]) == (10 if then == "cast" else 8)
+    unbroken = Launcher(tmp_path, "ddp").run(merging_unsaid, 6, "", 99)
+    np.testing.assert_allclose(launcher.run(merging_unsaid, 6, "", 99), unbroken, atol=1e-6)
+
+
+@pytest.mark.parametrize("then", ["no room", "weight", "buffer"])
+def test_with_no_exact_copy_the_merged_model_is_not_acknowledged(issue_ticket, tmp_path, then):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    launcher.run(merging_unsaid, 2, then, 99)
+    with pytest.raises(RuntimeError, match="no launch could load it"):
+        launcher.run(merging_unsaid, 5, then)
+    events = read_history(launcher.environment["COTUNE_HISTORY"])
+    assert max(it.step for it in events if isinstance(it, CheckpointAcknowledged)) < 5
+    unbroken = Launcher(tmp_path, "ddp").run(merging_unsaid, 6, then, 99)
+    np.testing.assert_allclose(launcher.run(merging_unsaid, 6, then, 99), unbroken, atol=1e-6)

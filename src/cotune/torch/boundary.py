@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from cotune.core.pages import PASS_THREADS, mapping
 from cotune.torch.checkpoint import late_work, snapshots
+from cotune.torch.checkpoint.model_form import ModelForm
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
 from cotune.torch.sharding.elementwise import SCALARS
@@ -39,7 +40,10 @@ _COPIES, _SPARE_BYTES = 5, 256 << 20
 
 
 class StepBoundary:
-    def __init__(self, learner: Learner[Any]) -> None:
+    def __init__(
+        self, learner: Learner[Any], model_state: Callable[[], Mapping[str, Any]] = dict
+    ) -> None:
+        """`model_state` gives what a save would hold."""
         self._learner, state = learner, learner.state
         self.late_work = late = late_work.LateWork(learner.batches.drawn, "step" in state.keeps)
         learner.batches.finds.is_waived = "generators" in state.keeps
@@ -52,6 +56,10 @@ class StepBoundary:
         # It has not gone on with the job since its snapshot.
         self.is_done = False
         self.snapshot: Snapshot | None = None
+        weights = [*learner.gradients.parameters, *learner.gradients.frozen]
+        self.form = ModelForm(model_state, weights)
+        # The script has written to the weights in this launch.
+        self.has_seen_write = False
         # A job on a cluster sets these: its shared shards, a pod's stream, and why not to save.
         self.shards = 1
         self.stream: Callable[[], object] = lambda: None
@@ -113,13 +121,17 @@ class StepBoundary:
     @property
     def is_small(self) -> bool:
         """Whether a snapshot that the script has not asked for would take little memory."""
-        learner, sharding = self._learner, self._learner.updater.sharding
-        is_shared = sharding.unwritten() and sharding.lasting_state()
-        state, values = learner.state, learner.gradients.packing.size
-        if not (is_shared or values < _FEW_VALUES):
+        if not self.has_room(0):
             return False
+        state = self._learner.state
         parts = [*state.lend([0], 1, None)[0], *(state.lend_slice() if state.slices.count else ())]
-        return sum(map(len, parts)) <= _COPIES * 4 * values + _SPARE_BYTES
+        return self.has_room(sum(map(len, parts)))
+
+    def has_room(self, size: int) -> bool:
+        """For a copy of so many bytes, which the script has not asked for."""
+        sharding, values = self._learner.updater.sharding, self._learner.gradients.packing.size
+        is_shared = bool(sharding.unwritten() and sharding.lasting_state())
+        return (is_shared or values < _FEW_VALUES) and size <= _COPIES * 4 * values + _SPARE_BYTES
 
     def _lasting(self) -> dict[_Place, _Bytes]:
         """Weights and moments in a machine's memory, which stays as it is until the next update."""

@@ -114,6 +114,10 @@ class Holding:
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
 
+    def hold_model(self) -> None:
+        others = self._parts.keys() - {"model", "buffers"}
+        self.hold(replace(self._copy(others, untrained=True), options=()))
+
     @contextmanager
     def to_the_end(self) -> Iterator[None]:
         """The job ends in here, as the copies have it. They outlast its last, empty round."""

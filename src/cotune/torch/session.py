@@ -11,6 +11,7 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from numbers import Integral
 from pathlib import Path
 from typing import Any, ClassVar, Generic
@@ -43,6 +44,7 @@ from cotune.torch.gauges import ScalarWriter
 from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
+from cotune.torch.last_model import LastModel
 from cotune.torch.launch import Launch
 from cotune.torch.options import Options
 from cotune.torch.peers import Peers
@@ -162,11 +164,14 @@ class Session(Generic[Batch]):
         self.outcome: JobOutcome | None = None
         self.holding = Holding(learner, model)
         learner.is_hosted = self.is_hosted
-        self.boundary = StepBoundary(learner)
+        self.boundary = StepBoundary(learner, partial(self.holding.state_of, "model"))
         # Own steps between two evaluations, or 0; and those that were done as this step began.
         self._evaluates_every = self._steps_before = 0
         # It holds copies of a last step, in case the script goes on to change its model's form.
         self.holds_last_step = False
+        self._last_model = LastModel(model, learner, self.boundary, self.holding)
+        # The step under way is an empty one, after the last.
+        self._is_closing = False
         if self.is_hosted:
             self._defer_to_host()
         if export := options.resume or launch.path("COTUNE_RESUME"):
@@ -323,8 +328,9 @@ class Session(Generic[Batch]):
         if self.step and not self.step.committed:
             end = "update" if self.script_steps else "commit"
             raise CotuneError(f"the last step was left without step.{end}()")
-        if self.holds_last_step and self.holding.has_other_model:
+        if self._ends_from_copy():
             self.holds_last_step = False
+            self._last_model.forget()
             with self.holding.to_the_end():  # No launch could load the model as it is now.
                 return self.next_step(ends)
         self.drop_copy()
@@ -339,12 +345,24 @@ class Session(Generic[Batch]):
                 self._prepare_for_slow_step()
             setting = learner.updater.within(learner.goal, self.progress, setting)
             self.step = self.step_type(learner, self._running, setting, self.on_commit)
-            if not self.progress.finished:
+            self._is_closing = self.progress.finished
+            if not self._is_closing:
                 return self.step
             self.step.commit()  # An empty round ends it.
         if learner.state.refusal:
             raise learner.state.refusal
         return None
+
+    def _hold_last_model(self) -> None:
+        is_saved = self._placement and self._placement.keeps_checkpoints
+        if is_saved and not (self.is_hosted or self._pod):
+            self._last_model.hold()
+            self.holds_last_step = self._last_model.is_held
+
+    def _ends_from_copy(self) -> bool:
+        if self._last_model.is_held:
+            return self._last_model.serves()
+        return self.holds_last_step and self.holding.has_other_model
 
     def _prepare_for_slow_step(self) -> None:
         """A relaunch begins at the top of the loop, so it repeats all that follows."""
@@ -399,7 +417,9 @@ class Session(Generic[Batch]):
     def _take_snapshot(self, is_repeated: bool) -> None:
         self._learner.buffers.catch_up()
         if self._running and self._placement and self._placement.keeps_checkpoints:
-            self.drop_copy()
+            if not self._last_model.serves():
+                self.drop_copy()
+            self._last_model.forget()
             with self.holding.earlier_weights():
                 self.boundary.take(is_repeated)
             if self.progress.finished:
@@ -407,6 +427,7 @@ class Session(Generic[Batch]):
                 self.holds_last_step = True
 
     def drop_copy(self) -> None:
+        self._last_model.forget()
         if self.holds_last_step:
             self.holds_last_step = False
             self.holding.release()
@@ -527,6 +548,8 @@ class Session(Generic[Batch]):
         learner.pass_writes.begin({}, 0)
         if result.outcome == "aborted" and not self.is_hosted:
             self.holding.take_back_passes()
+        elif self.progress.finished and not self._is_closing:
+            self._hold_last_model()
         if every := self._evaluates_every:
             self.progress.owes_evaluation |= (
                 result.applied and self.progress.own_steps // every > self._steps_before // every

@@ -433,7 +433,7 @@ class PostingTrainer(Hooks):
             return "a rank's gradient has just been far beyond its peers', as its log says"
         if progress.spikes.is_running_away and not progress.finished:
             return "its loss is growing tenfold with each step"
-        return self.soundness.objection()
+        return self._boundary.form.objection() or self.soundness.objection()
 
     def settings(self) -> str:
         goal, updater = self._learner.goal, self._learner.updater

@@ -173,6 +173,7 @@ class Tuned(Engine):
                 elif not request.answer.cancelled() or getattr(request, "is_binding", False):
                     assert isinstance(request, Compute)
                     self._trainer.note_start_if_needed()
+                    self._boundary.form.note()
                     self._computing, self._learner.assignment = request, request.assignment
                     if (spec := request.assignment.spec) and spec.given != self._terms:
                         self._terms = spec.given
@@ -206,7 +207,9 @@ class Tuned(Engine):
                 state.check_storable()
             self._trainer.soundness.note()
         if self._preemption.pending or (was_between_steps and self._suspects_write(steps)):
+            given = self._digest
             self.note_weights()
+            self._boundary.has_seen_write |= was_between_steps and given not in (None, self._digest)
         self._boundary.close()
 
     def _suspects_write(self, steps: int) -> bool:
@@ -257,6 +260,7 @@ class Tuned(Engine):
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
         self._script_writes |= self.stepping(setting).begin()
+        self._boundary.has_seen_write |= self._script_writes
         if setting.kind.pods_differ:  # The model now holds the pod's own weights.
             self._digest, self._glimpse = None, self._few.digest()
 
@@ -346,6 +350,7 @@ class Tuned(Engine):
         self._custody.on("updated")
         if result and not setting.kind.pods_differ:
             self._script_writes |= voted != given
+            self._boundary.has_seen_write |= self._script_writes
             self._has_summed |= result.applied
         self._answer(request.answer, answer)
         return result
