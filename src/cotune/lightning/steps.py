@@ -370,6 +370,13 @@ class _Optimization(_AutomaticOptimization):
         self._steps.end_batch(has_loss=result.loss is not None)
         return {} if result.loss is None else result.asdict()
 
+    def _optimizer_zero_grad(self, batch_idx: int, optimizer: Any) -> None:
+        """Lightning goes by the batch's number, which a job's uneven steps put out of phase."""
+        is_inside = self._steps.step.given > 1
+        skipped = {"optimizer_zero_grad": _nothing} if is_inside else {}
+        with swapped(self.trainer.lightning_module, **skipped):
+            super()._optimizer_zero_grad(batch_idx, optimizer)
+
     def _make_backward_fn(self, optimizer: Any) -> Callable[[Tensor], None]:
         def backward(loss: Tensor) -> None:
             _tell(self.trainer, "on_before_backward", loss)

@@ -73,6 +73,7 @@ class TrainerAdapter(Job[Any]):
         self.own_buffers_by = ""
         # The last step in which it has made a backward pass.
         self._passed_in: Step[Any] | None = None
+        self._scripts_accumulation: int = options.get("accumulation", 1)
         super().__init__(*parts, **options)
         unshared = self.workers > 1 and getattr(self.model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
@@ -89,7 +90,7 @@ class TrainerAdapter(Job[Any]):
             return
         if step.is_twin:  # One object is all of its steps. Its rank makes any objection.
             return
-        ends_batch = not (step.is_own or step.given % self._learner.updater.own_accumulation)
+        ends_batch = not (step.is_own or step.given % self._scripts_accumulation)
         if not (ends_batch or set(self.gradients.parameters).isdisjoint(parameters)):
             self.gradients.objection = BETWEEN_PASSES
 
