@@ -177,6 +177,9 @@ class Server:
         self.closed = False
         self._tasks: list[asyncio.Task[None]] = []
 
+    def answer_while_busy(self) -> None:
+        """No simulated script holds the interpreter's lock."""
+
     def accept(self, channel: Channel) -> None:
         if self.closed:
             channel.abort()

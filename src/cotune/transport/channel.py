@@ -189,6 +189,10 @@ class Server:
         """While its loop is slow, new callers wait for those that it has already."""
         self._listener.sheds_load = True
 
+    def answer_while_busy(self) -> None:
+        """Probes of its process, even while one long call holds the interpreter's lock."""
+        self._listener.answer_while_busy()
+
     def hang_up(self, identity: str) -> None:
         for task, caller in self._tasks.items():
             if caller == identity:

@@ -16,6 +16,7 @@ from typing import Literal
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
+from cotune.transport import standin
 from cotune.transport.certificates import Key
 from cotune.transport.hosts import EVERYWHERE, family_of, listening_address, resolve
 from cotune.transport.tls import Admits, Refused, Session, introduce, receive_caller
@@ -34,7 +35,9 @@ _OUT_OF_FILES_PAUSE_S = 0.1
 # A probe calls this often, as the kernel would repeat a lost packet only after a second.
 _PROBE_TRIES = 8
 
-Reply = Literal["listening", "vacant", "silent"]
+# The last two are a `StandIn`'s, which only a probe of a process waits for.
+Reply = Literal["listening", "vacant", "silent", "busy", "stalled"]
+_REPLIES: dict[bytes, Reply] = {standin.BUSY: "busy", standin.STALLED: "stalled"}
 
 _log = logging.getLogger(__name__)
 _opened: weakref.WeakSet[socket.socket] = weakref.WeakSet()
@@ -97,18 +100,19 @@ async def probe(address: Address, timeout: float, dscp: int = 0, of_process: boo
     replies: asyncio.Queue[Reply] = asyncio.Queue()
 
     async def call() -> None:
+        said = b""
         try:
             host = await resolve(address.host)
             with _new_socket(host, dscp) as sock:
                 await loop.sock_connect(sock, (host, address.port))
                 if of_process:
                     sock.shutdown(socket.SHUT_WR)
-                    await loop.sock_recv(sock, 1)
+                    said = await loop.sock_recv(sock, 1)
         except OSError as error:
             if isinstance(error, ConnectionRefusedError):
                 replies.put_nowait("vacant")
         else:
-            replies.put_nowait("listening")
+            replies.put_nowait(_REPLIES.get(said, "listening"))
 
     # Earlier calls stay open, as their answers may only be waiting in a long queue.
     with contextlib.ExitStack() as calls:
@@ -153,11 +157,22 @@ class Listener:
         self._strangers: dict[asyncio.Task[Session], socket.socket] = {}
         self.address = Address(address.host, self._socket.getsockname()[1])
         self.refused, self.sheds_load, self._behind_until = 0, False, -inf
+        self._standin: standin.StandIn | None = None
         self._resume()
+
+    def answer_while_busy(self) -> None:
+        if standin.IS_BUILT:
+            self._standin = standin.StandIn(self._socket)
+            for end in self._standin.ends:
+                close_in_children(end)
+            self._loop.add_reader(self._standin.ends[0], self._accept)
 
     def close(self) -> None:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket)
+            if self._standin:
+                self._loop.remove_reader(self._standin.ends[0])
+                self._standin.close()
             self._socket.close()
         for task in self._strangers:
             task.cancel()
@@ -170,7 +185,7 @@ class Listener:
         self._loop.call_soon(self._note_turn, self._loop.time())
         for _ in range(_ACCEPTS_PER_TURN):
             try:
-                sock, _ = self._socket.accept()
+                sock = self._standin.accept() if self._standin else self._socket.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError:

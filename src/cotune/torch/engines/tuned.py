@@ -43,6 +43,7 @@ from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tensors.thread_pool import mend_thread_pool
 from cotune.torch.tools import at_exit, swapped
 from cotune.torch.update.updater import StepResult, Updating
+from cotune.transport.standin import may_be_busy
 from cotune.worker import run_worker
 from cotune.worker.core.life import Custody
 from cotune.worker.membership.notice import Notice
@@ -126,6 +127,7 @@ class Tuned(Engine):
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
         Waits.on_long = self._leave_vain_wait
+        may_be_busy(True)
         self._loop.start()
         at_exit(self.close)  # Whatever holds on to `job.steps()` would put that off for too long.
 
@@ -245,6 +247,7 @@ class Tuned(Engine):
 
     def begin(self, setting: Setting) -> None:
         self._boundary.is_done = False
+        may_be_busy(False)
         # A streaming pod, or a trainer, takes its own writes back.
         learner = self._learner
         is_ours = not (setting.kind.pods_differ or learner.is_hosted)
@@ -311,6 +314,7 @@ class Tuned(Engine):
                 self._boundary.late_work.begin(COMMIT)
                 self._signs = self._few.signs_of_writes()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
+            may_be_busy(True)
             if result and result.applied:
                 self._applied_steps += 1
                 huge_pages.after_steps(self._applied_steps)

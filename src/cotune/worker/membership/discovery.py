@@ -65,6 +65,7 @@ class Door:
         else:
             server = await _serve(Address(place.host, 0), ticket, self._answer)
         self.address = server.address
+        server.answer_while_busy()
         return server
 
     async def choose(

@@ -101,9 +101,10 @@ class Gathering:
         for rank in self._channels.keys() - {self._own_rank}:
             sign, liveness = self._pulses[rank].tick(doubt, spare_s), self._liveness[rank]
             liveness.tick(self._doors.get(rank))
+            is_excused = liveness.excuses_silence(self._roster.is_asked_to_save)
             if sign == "ping":
                 self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
-            elif sign == "silent" and self._roster.may_lose_some and not liveness.is_shown:
+            elif sign == "silent" and self._roster.may_lose_some and not is_excused:
                 self._drop(rank, "it is silent", silent=True).abort()
         self._was_short = None
 

@@ -25,12 +25,16 @@ class Liveness:
         self._placement, self._tasks, self._pulse = context.placement, context.tasks, pulse
         self._clock = asyncio.get_running_loop().time
         self._probing: asyncio.Task[None] | None = None
-        self._vouched_until = -inf
+        self._vouched_until = self._busy_until = -inf
 
     @property
     def is_shown(self) -> bool:
         """Its process has just answered at its door."""
         return self._clock() < self._vouched_until
+
+    def excuses_silence(self, must_save: bool) -> bool:
+        """A save cannot await one that only runs, and can answer nothing."""
+        return self.is_shown or (not must_save and self._clock() < self._busy_until)
 
     def tick(self, door: Address | None) -> None:
         """Call after each tick of the pulse."""
@@ -42,12 +46,18 @@ class Liveness:
     def stop(self) -> None:
         if self._probing:
             self._probing.cancel()
-        self._probing, self._vouched_until = None, -inf
+        self._probing, self._vouched_until, self._busy_until = None, -inf, -inf
 
     async def _probe(self, door: Address) -> None:
         deadline = self._clock() + LONGEST_STALL_S
         while (began := self._clock()) < deadline:
-            if await probe_door(self._placement, door, _PROBE_S, of_process=True) == "listening":
-                lasts_s = min(_LASTS * (self._clock() - began), _PROBE_S) + 3 * TICK_S
-                self._vouched_until = min(self._clock() + lasts_s, deadline)
+            reply = await probe_door(self._placement, door, _PROBE_S, of_process=True)
+            if reply == "busy":  # Between steps, a script may take any time.
+                deadline = self._clock() + LONGEST_STALL_S
+            lasts_s = min(_LASTS * (self._clock() - began), _PROBE_S) + 3 * TICK_S
+            until = min(self._clock() + lasts_s, deadline)
+            if reply == "listening":
+                self._vouched_until = until
+            elif reply in ("busy", "stalled"):
+                self._busy_until = until
             await asyncio.sleep(TICK_S)

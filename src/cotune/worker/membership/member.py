@@ -674,9 +674,10 @@ class Member:
                 self._generation.teach(self._patience)
             sign = self._pulse.tick(doubt, self._spare_s())
             self._liveness.tick(self._succession.lead_door if could else None)
+            is_excused = self._liveness.excuses_silence(self._is_leaving)
             if sign == "ping":
                 self._send(Ping())
-            elif sign == "silent" and could and self._channel and not self._liveness.is_shown:
+            elif sign == "silent" and could and self._channel and not is_excused:
                 self._succession.note_silence()
                 self._channel.abort()
             self._lacks_ranks &= doubt >= Doubt.TROUBLE
