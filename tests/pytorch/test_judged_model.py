@@ -13,6 +13,7 @@ from cotune.torch import Job
 from cotune.torch.checkpoint.snapshots import bundle
 from tests.pytorch.emulating import STREAMED, SUMMED, trained
 from tests.pytorch.launching import Launcher
+from tests.pytorch.sharded import mesh_of_pods, network, shard, whole_weights
 from tests.pytorch.test_aborted_updates import checkpoint, take_up
 from tests.pytorch.test_average import job_of, path
 from tests.pytorch.toys import classifier, points, train, weights
@@ -183,3 +184,17 @@ def judging_outside_the_leads_pod():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mirrored step carries that word")
 def test_so_does_a_mirroring_job_that_only_another_pod_judges(tmp_path):
     assert Launcher(tmp_path, "cotune").run(judging_outside_the_leads_pod)[1]
+
+
+def judging_a_sharded_model():
+    shard(model := network(), mesh_of_pods()["inside"])
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), held_out_target=0.0)
+    seen = []
+    train(job, model, lambda _: seen.append(whole_weights(model)) or job.report(0.0))
+    return bool((seen[0] == whole_weights(model)).all())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no slice holds a second set")
+def test_so_does_a_sharded_job(tmp_path):
+    (launcher := Launcher(tmp_path, "cotune")).environment["POD_SIZE"] = 2
+    assert all(launcher.run(judging_a_sharded_model))
