@@ -35,3 +35,7 @@ A whole search of that GPT-2 takes 6.5 ms, and the watch 51 µs. So the first pl
 A generator that is made after the loop has begun, where no walk from the loader or the model leads, as in a library's cache. So is one of PyTorch's that only a library's global holds.
 
 `rigs.table` showed one more: a step in which a generator is first made, and which is then done again, draws on from it, as its first state was never seen. Deleting the generator again was considered and not built. Accelerate sends an aborted step's gradient again without repeating its passes, and a hook that made the generator may not run twice, so the script could crash where it now only draws other, unused numbers. Both gaps have an expected failure in tests/pytorch/test_hidden_generators.py.
+
+## A check that this loosens
+
+This goes back on a part of [asking the script](asking-the-script.md). `torch/search.py` and `torch/strays.py` read a script's closures, globals and variables, so `tests/test_no_introspection.py` now excepts them. They look only for objects of a generator's type. That test also excepts `torch/streaming/bounds.py`, which asks whether cotune is its caller.

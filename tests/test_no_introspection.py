@@ -13,7 +13,10 @@ FRAME_READERS = {
     "torch/groups.py",
     "torch/loader_processes.py",
     "torch/data/lasting.py",
+    "torch/streaming/bounds.py",
 }
+# These look for generators, which they know by their types: see journal/hidden-generators.md.
+SEARCHERS = {"torch/search.py", "torch/strays.py"}
 
 
 def files_with(pattern):
@@ -23,8 +26,9 @@ def files_with(pattern):
 
 
 def test_no_module_reads_a_scripts_code():
-    assert files_with(CODE) <= {"accelerate/reading.py"}  # It asks if Accelerate is its caller.
+    # That one asks if Accelerate is its caller.
+    assert files_with(CODE) <= {"accelerate/reading.py"} | SEARCHERS
 
 
 def test_no_further_module_reads_a_frames_variables():
-    assert files_with(VARIABLES) <= FRAME_READERS
+    assert files_with(VARIABLES) <= FRAME_READERS | SEARCHERS
