@@ -10,6 +10,7 @@ The passes then use the weights that the script was shown, and the job stops str
 
 A first version took such a write for a real one, which replaces the pod's own weights. But one rank may do it alone, and its pod's workers would then differ. Using the shown weights changes only that rank's gradient.
 A second took any writes after two steps in a row for a bound, and ended the streaming of a script that evaluates other weights at every step.
+It also ended that of a script that changes one weight and then restores all by `load_state_dict`, as `test_busy_scripts.py` showed. So if all were written, only the highest count is judged.
 
 A write through numpy, or through a view that was taken before that step, is still seen only once it changes a value.
 

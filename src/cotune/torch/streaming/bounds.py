@@ -27,7 +27,7 @@ class BoundWatch:
         # What the script has taken or given as a weight's `.data`, which counts writes by itself.
         self._aliases: list[tuple[int, Tensor]] = []
         self._assigned = Counter[int]()
-        self._was_touched = self.is_seen = False
+        self._was_partial = self.is_seen = False
 
     def open(self) -> None:
         self._versions = [*map(_VERSION, self._weights)]
@@ -38,7 +38,8 @@ class BoundWatch:
     def close(self) -> None:
         """Other weights that are put in for an evaluation, and taken out again, are no bound.
 
-        Those make an even number of writes: now and then, or else to all of the weights.
+        Those make an even number of writes: now and then, or else to all of the weights. A restore
+        may also write once to each weight that was left alone.
         """
         if self not in _open:
             return
@@ -47,9 +48,10 @@ class BoundWatch:
             writes.update({n: it - self._versions[n] for n, it in enumerate(versions)})
         for place, alias in self._aliases:
             writes[place] += alias._version
-        is_touched = 0 < len(+writes) < len(self._weights)
-        self.is_seen = any(it % 2 for it in writes.values()) or (is_touched and self._was_touched)
-        self._was_touched = is_touched
+        is_partial = 0 < len(+writes) < len(self._weights)
+        counts = writes.values() if is_partial else [max(writes.values(), default=0)]
+        self.is_seen = any(it % 2 for it in counts) or (is_partial and self._was_partial)
+        self._was_partial = is_partial
         self.cancel()
 
     def cancel(self) -> None:
