@@ -8,4 +8,4 @@ Store nodes delete by stamp and not by name. So there a repeat puts each shard a
 
 Deleting the earlier try first was rejected: it races with a second `fork` that is just confirming those shards.
 
-Test: `test_a_repeated_fork_takes_no_room_for_the_shards_that_it_has`.
+Test: `test_a_repeated_fork_takes_no_room_for_the_shards_that_it_has`. `test_a_repeated_fork_takes_no_more_room_in_an_s3_service` is expected to fail.

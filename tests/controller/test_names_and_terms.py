@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core import records
+from cotune.controller.core.findings import Findings
 from cotune.controller.core.records import JobRecord
-from cotune.controller.core.work import Cancel, Delete, Reserve, Weigh
+from cotune.controller.core.work import Cancel, Collect, Delete, Reserve, Weigh
 from cotune.core.errors import InputError
+from cotune.storage.checkpoints.contents import hashed
 from tests.controller.stored_world import with_store
 from tests.controller.test_lives import no_pauses  # noqa: F401
 
@@ -90,3 +92,27 @@ async def test_the_store_does_not_undo_what_a_leader_of_0_6_0_has_saved_since(ma
     world.ledger[key] = records.encode(replace(record, weight=3.0, terms_given=(0.0, "")))
     await world.fail_over()
     assert world.controller.record(world.now, "run").weight == 3.0
+
+
+@with_store
+async def test_a_name_that_was_never_launched_is_deleted_if_its_ticket_has_put_objects(make):
+    controller, found = (world := make()).controller, Findings(has_own_objects=True)
+    for other in Findings(), replace(found, positions=frozenset([(1, 5)])):
+        with pytest.raises(InputError, match="no job named"):
+            controller.command(world.now, 1, Delete("hog"), other)
+    world.do(controller.command(world.now, 1, Delete("hog"), found))
+    world.settle()
+    assert Collect("hog", None) in world.collected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/a-repeated-fork-took-its-room-again.md",
+)
+@with_store
+async def test_a_repeated_fork_takes_no_more_room_in_an_s3_service(make):
+    source = await (world := make()).train("source")
+    for _ in range(2):
+        await world.store("fork").copy_from(world.store("source"), source, 0)
+    assert len(hashed((await world.store("fork").contents()).keys)) == len(source.shards)

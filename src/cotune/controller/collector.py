@@ -162,7 +162,8 @@ class Collector:
     async def glance(self, job: str) -> Findings:
         """All that emptying the job would go by."""
         async with self._turn(job):
-            return (await self._look(job, None)).findings
+            findings = (await self._look(job, None)).findings
+            return replace(findings, has_own_objects=bool(await self._store(job).own_keys()))
 
     async def file(self, job: str, record: JobRecord) -> None:
         """Return once the store has this record, or a later one."""

@@ -1,7 +1,9 @@
 """No room is taken for good, or twice."""
 
 import os
+from unittest.mock import Mock
 
+from cotune.controller.collector import Collector, Stores
 from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import Store
 from cotune.storage.checkpoints.backend import Upload, digest_of
@@ -39,3 +41,13 @@ async def test_a_repeated_fork_takes_no_room_for_the_shards_that_it_has(tmp_path
             files = (cluster.disk(node) / "data" / cluster.store_name("fork")).glob("*")
             assert len({path.stat().st_ino for path in files}) <= len(data)
         assert set((await fork.contents()).keys) == {shard.key for shard in copy.shards}
+
+
+@synchronous
+async def test_the_leader_sees_objects_under_a_name_that_was_never_launched(tmp_path):
+    async with in_process(cluster := Rig(tmp_path, "store").cluster):
+        upload = Upload("samples/0", b"sample", await digest_of(b"sample"))
+        await Store(cluster.store_access("hog"))._put(upload)
+        collector = Collector(Stores(cluster.store_access, b"key"), Mock())
+        assert (await collector.glance("hog")).has_own_objects
+        assert not (await collector.glance("typo")).has_own_objects

@@ -363,11 +363,14 @@ class Controller:
         job = self.find(now, name)
         # A repeat may follow a failover that hid the first one's success, or a late upload.
         if self._retention.refusal(job or self._blank(now, name)):
-            if not (self.is_emptying(name) or findings.record or any(findings.unread)):
+            if not (self.is_emptying(name) or findings.may_have_record):
                 self._retention.forget(name, JobRecord())
             return
         if job is None:
-            raise unknown_job(name, self.jobs)
+            # With a record or a snapshot, it may be a job that a restore has hidden.
+            if not findings.has_own_objects or findings.may_have_record or findings.positions:
+                raise unknown_job(name, self.jobs)
+            return self._retention.forget(name, JobRecord())
         require_at_rest(job, job in self._owing)
         if findings.outlives(records.Doom.of(name, job.latest)):
             raise InputError(

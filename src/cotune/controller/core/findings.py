@@ -44,6 +44,12 @@ class Findings(Struct, frozen=True):
     # The ledger's.
     era: str = ""
     crossings: dict[Position, Crossing] = {}
+    # Its ticket has put objects under keys of its own. Only a deletion looks for those.
+    has_own_objects: bool = False
+
+    @property
+    def may_have_record(self) -> bool:
+        return bool(self.record or any(self.unread))
 
     def crossing(self, record: JobRecord) -> Crossing | None:
         listed = record.unacknowledged

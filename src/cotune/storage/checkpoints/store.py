@@ -211,11 +211,15 @@ class Store:
             await self._patiently("delete old checkpoints", attempt, patient)
 
     async def empty(self, seen: Contents | None = None) -> None:
-        """On store nodes, its ticket's own objects go too, as nothing else could free them."""
         await self.delete((seen or await self.contents()).keys)
-        if isinstance(self._backend, Nodes):
-            keys, _ = await self._patiently("list objects", partial(self._backend.names, ""))
-            await self.delete(key for key in keys if not key.startswith(self._folder))
+        await self.delete(await self.own_keys())
+
+    async def own_keys(self) -> list[str]:
+        """Of what a ticket has put beside the checkpoints. In an S3 service that is the owner's."""
+        if not isinstance(self._backend, Nodes):
+            return []
+        keys, _ = await self._patiently("list objects", partial(self._backend.names, ""))
+        return [key for key in keys if not key.startswith(self._folder)]
 
     async def require_empty(self) -> None:
         """A snapshot of 0.5.0 does not say whose it is, so would pass for a later job's."""
