@@ -57,7 +57,7 @@ To refuse every such save, or to go back to a checkpoint, would be exact in all 
 So `step_done()` is still believed where nothing speaks against it: if the only work of the whole run was the part that was cut off, or it writes only to unregistered objects.
 
 At first only draws and objects were watched, an exception cut nothing short, and trainers and Accelerate got only a warning. Now the weights, buffers, rates and moments are watched too, under every interface.
-That takes two more hashes of the weights for each `step_done()`, whose time was not measured. The moments are read by their versions and a sample, so a write through `.data` to a few of them can be missed.
+That takes two more hashes of the weights for each `step_done()`, whose time was not measured. The moments were first read by their versions and a sample, which missed a write through `.data` to a few of them (K7). Now they are hashed twice too.
 A generator cannot tell an exception from a `break`. To count every such exit as a cut would refuse each relaunch of a script that leaves at a time limit, and elsewhere only opens a `DataLoader` after `step_done()`.
 So an exit counts if the script has drawn since the call, or is seen at any step to do more than draw.
 

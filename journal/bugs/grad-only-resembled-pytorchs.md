@@ -14,7 +14,7 @@ Models found these from outside.
 
 Copies for every script would have been simpler, but would add a whole gradient to each worker of a shared or streaming update, whose memory is promised.
 
-Any finite part of a padding batch's gradient still counts in a `Session`. That is zero unless the loss has a term that does not depend on the labels. To drop it would take another copy of the gradient.
+Any finite part of a padding batch's gradient still counts in a `Session` if `backward` comes before `record` (K20). It did in the other order too, where it is now dropped (`test_so_is_padding_whose_gradient_is_finite`). That is zero unless the loss has a term that does not depend on the labels. To drop it would take another copy of the gradient.
 
 Cost: a `Session` reads each gradient once more. A sum that lies in private memory is copied once. On one worker with 50 tensors and 1.6M values, on a busy machine, the median step took these milliseconds of processor time in three turns:
 

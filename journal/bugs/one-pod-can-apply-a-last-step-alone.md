@@ -16,7 +16,7 @@ What changed: the step that is done again is now named, by the worker that had a
 
 A script's objects no longer miss such a step. A job with `state` [keeps only steps that every rank has applied](../rank-state.md), and a rank that missed one gets `shared` objects from a rank that did not.
 
-Tests: `test_a_worker_with_state_applies_each_step_that_the_job_keeps` and `test_a_step_that_one_pod_applied_alone_is_not_kept`. `test_a_step_that_one_side_of_a_partition_applied_is_not_done_again` is expected to fail.
+Tests: `test_a_worker_with_state_applies_each_step_that_the_job_keeps` and `test_a_step_that_one_pod_applied_alone_is_not_kept`. `test_a_step_that_one_side_of_a_partition_applied_is_not_done_again` and `test_no_worker_sees_a_step_aborted_that_the_job_keeps` are expected to fail.
 
 It is K9 of the later list. The audit [met it again](the-audit-excused-any-pause.md), where a pod applied such a step four seconds late, once a firewall's resets had ended.
 

@@ -173,12 +173,14 @@ def test_a_save_that_cut_short_a_script_that_draws_is_refused(launch, tmp_path, 
 def writing_late(what, ends="", after=(2, 5)):
     """It writes `after` those steps. In step 5, the launch `ends` before the write."""
     be_impatient()
-    model, optimizer = (line := classifier()), torch.optim.Adam(line.parameters())
+    model = classifier()
+    model.wide = wide = torch.nn.Parameter(torch.ones(2048))
+    optimizer = torch.optim.Adam(model.parameters())
     model.register_buffer("count", torch.zeros(1))
     job = Job(model, optimizer, points(40), max_steps=8, pin=SUMS)
     for step in job.steps():
         for inputs, labels in step:
-            step.backward(cross_entropy(model(inputs), labels), count=1)
+            step.backward(cross_entropy(model(inputs), labels) + wide.mean(), count=1)
         number = step.commit().step
         job.step_done()
         if number == 5 and ends:
@@ -193,6 +195,7 @@ def writing_late(what, ends="", after=(2, 5)):
             torch.rand(int(not what))
             written = {"weight": bias.data, "buffer": model.count}
             written["moment"] = optimizer.state[bias]["exp_avg"]
+            written["unversioned"] = optimizer.state[wide]["exp_avg"].data
             written.get(what, torch.zeros(1))[-1] += 1
             optimizer.param_groups[0]["lr"] /= 1 + (what == "rate")
 
@@ -200,7 +203,7 @@ def writing_late(what, ends="", after=(2, 5)):
 @pytest.mark.parametrize(
     ("what", "ends"),
     [("weight", "signal"), ("", "draw and exit")]
-    + [(what, "exit") for what in ("weight", "buffer", "moment", "rate")],
+    + [(what, "exit") for what in ("weight", "buffer", "moment", "unversioned", "rate")],
 )
 def test_so_is_one_that_lacks_a_write_however_the_script_ended(launch, tmp_path, what, ends):  # noqa: F811
     assert 0 not in run_out(launch, writing_late, what, ends) and saved_steps(tmp_path) == [5]

@@ -114,6 +114,26 @@ def test_padding_whose_gradient_is_not_finite_is_dropped(place):
     assert session(in_pass) == pytest.approx(plain(leaves_out=place), abs=1e-6)
 
 
+_ADDED_ALREADY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has been added")
+
+
+@pytest.mark.parametrize("records_first", [True, pytest.param(False, marks=_ADDED_ALREADY)])
+@pytest.mark.parametrize("place", range(PASSES))
+def test_so_is_padding_whose_gradient_is_finite(place, records_first):
+    optimizer, number = torch.optim.SGD((model := classifier()).parameters(), 0.1), 0
+    for step in Session(model, optimizer, max_steps=STEPS, accumulation=PASSES).steps():
+        for _ in step:
+            loss, counts = loss_of(model, number), number % PASSES != place
+            if not records_first:
+                loss.backward()
+            step.record(loss if counts else nan, count=counts)
+            if records_first:
+                loss.backward()
+            number += 1
+        step.commit()
+    assert weights(model) == pytest.approx(plain(leaves_out=place), abs=1e-6)
+
+
 def test_such_a_gradient_of_a_batch_that_counts_skips_the_step():
     with pytest.raises(AssertionError, match="skipped"):
         session(lambda _, loss, __: (loss * nan).backward())

@@ -3,7 +3,7 @@
 import enum
 import random
 import types
-from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
+from collections import Counter, OrderedDict, UserDict, defaultdict, deque, namedtuple
 from copy import deepcopy
 
 import numpy as np
@@ -214,6 +214,11 @@ def test_a_defaultdict_gets_its_factory_from_the_script_and_any_mapping_is_saved
     job(Held({"sums": defaultdict(lambda: 7, a=1), "fixed": fixed})).export(tmp_path)
     job(held := Held({"sums": defaultdict(lambda: 7)}), resume=tmp_path)
     assert held.value == {"sums": {"a": 1}, "fixed": {"a": 1}} and held.value["sums"]["b"] == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it comes back as a dict")
+def test_a_mapping_that_is_no_dict_keeps_its_class():
+    assert isinstance(snapshots.unpack([snapshots.pack({"it": UserDict(a=1)})])[0]["it"], UserDict)
 
 
 def test_a_class_that_the_script_no_longer_has_comes_back_plain(caplog):

@@ -10,7 +10,7 @@ import math
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextvars import ContextVar
 from datetime import timedelta
@@ -74,6 +74,7 @@ _SHORT_FORMS = {
 _STOCK = dict(vars(dist.ProcessGroup))
 _NOTHING = torch.empty(0)
 _waits = SimpleNamespace(are_interruptible=bool)
+_job = SimpleNamespace(absent=tuple)
 # Why this thread must make no collective across pods for now, if so.
 refusal = ContextVar("refusal", default="")
 
@@ -114,6 +115,13 @@ def interruptible_while(is_so: Callable[[], bool]) -> contextlib.AbstractContext
     return swapped(_waits, are_interruptible=is_so)
 
 
+def refusing_to_await(
+    absent: Callable[[], Collection[int]],
+) -> contextlib.AbstractContextManager[None]:
+    """Ranks that a job trains without. A call to one would hang, or pair with another step's."""
+    return swapped(_job, absent=absent)
+
+
 def paced_group() -> dist.ProcessGroup | None:
     """A group of all ranks for a session's script, whose traffic is encrypted and within the grant.
 
@@ -137,6 +145,8 @@ def _sealed_methods(ticket: Ticket) -> dict[str, Callable[..., Any]]:
 
     def method(name: str, own: str) -> Callable[..., Any]:
         def call(group: dist.ProcessGroup, *arguments: Any, **options: Any) -> Any:
+            if (absent := _job.absent()) and own not in ("send", "recv", "recv_anysource"):
+                _refuse_without(absent, group)
             if _is_inside_pod(group):
                 return _STOCK[name].__get__(group)(*arguments, **options)
             if why := refusal.get():
@@ -159,6 +169,14 @@ def _sealed_methods(ticket: Ticket) -> dict[str, Callable[..., Any]]:
     return {
         name: method(name, own) for name, own in names if own[0] != "_" and hasattr(_Sealed, own)
     }
+
+
+def _refuse_without(absent: Collection[int], group: dist.ProcessGroup) -> None:
+    if needed := sorted({*absent}.intersection(dist.get_process_group_ranks(group))):
+        raise InputError(
+            f"the script's collective needs ranks {needed}, which the job is training without. "
+            "Pass quorum=1, so that it waits for them"
+        )
 
 
 def _is_inside_pod(group: dist.ProcessGroup) -> bool:

@@ -41,7 +41,7 @@ from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.groups import interruptible_while, seal_groups
+from cotune.torch.groups import interruptible_while, refusing_to_await, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.last_model import LastModel
@@ -56,7 +56,7 @@ from cotune.torch.support import (
     refuse_writes_in_forward,
     refusing_other_optimizers,
 )
-from cotune.torch.tensors.hashes import Glimpse
+from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tools import swapped
 from cotune.torch.twins.twins import lack_of_memory
 from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, safe_bound, tensors_in
@@ -299,6 +299,8 @@ class Session(Generic[Batch]):
                     self.peers = stack.enter_context(closing(peers))
                 if self.ticket and not self.is_hosted:
                     stack.enter_context(interruptible_while(lambda: not self.boundary.is_open))
+                if self.has_group and self._placement and self._placement.quorum < 1:
+                    stack.enter_context(refusing_to_await(self._absent_ranks))
                 self._running = stack.enter_context(closing(self._engine(stack)))
                 yield
         except BaseException:
@@ -312,6 +314,10 @@ class Session(Generic[Batch]):
             loss = progress.loss_sum / (progress.loss_weight or math.nan)
             words = "the job missed its target of %g: its training loss is %.4g after %d steps"
             _log.warning(words, target, loss, progress.own_steps)
+
+    def _absent_ranks(self) -> set[int]:
+        present = self._learner.assignment.participants
+        return {*range(self.workers)}.difference(present) if len(present) < self.workers else set()
 
     def join(self) -> None:
         """Inside `running`, it restores any checkpoint sooner than `next_step` would."""
@@ -447,7 +453,9 @@ class Session(Generic[Batch]):
             if name not in module._non_persistent_buffers_set
         ]
         optimizer, weights = self.rates.optimizer, self._learner.state.digest()
-        moments = Glimpse([*tensors_in([*optimizer.state.values()])]).signs_of_writes()
+        held = [*tensors_in([*optimizer.state.values()])]
+        dense = [it for it in held if it.layout == torch.strided]
+        moments = Hashed(dense).digest(), [it._version for it in held]
         rest = fingerprint(buffers, "buffers").digest, repr(swap_options(optimizer))
         return self._scripts_state(), weights, moments, rest
 

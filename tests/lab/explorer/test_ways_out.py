@@ -843,6 +843,13 @@ def test_a_step_that_one_side_of_a_partition_applied_is_not_done_again():
         assert entered(cut_at_a_commit(seed, isolates=True))[1] == 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit returns too soon")
+def test_no_worker_sees_a_step_aborted_that_the_job_keeps():
+    for seed in range(10):
+        if entered(world := cut_at_a_commit(seed))[1] == 10:
+            assert {e.rank for e in world.of(RoundApplied) if e.stamp.step == 10} == {0, 1}
+
+
 @pytest.mark.parametrize("isolates", [False, True])
 def test_a_worker_with_state_applies_each_step_that_the_job_keeps(isolates):
     for seed in range(10):

@@ -459,7 +459,7 @@ class Gradients:
                 continue
             parameter.grad = None
             gradient = local(gradient.detach() if gradient.requires_grad else gradient)
-            is_doubted = may_drop and not isfinite(gradient.sum())
+            is_doubted = may_drop and (self.is_padding or not isfinite(gradient.sum()))
             (self._doubted if is_doubted else sound)[index] = gradient
         self._add(sound)
 
