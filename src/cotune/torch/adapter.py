@@ -21,7 +21,6 @@ from torch.random import fork_rng
 from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
-from cotune.torch.checkpoint.trainers_note import make_note, take_up_note
 from cotune.torch.contents import digest
 from cotune.torch.data.batches import Batches
 from cotune.torch.groups import seal_own_groups as seal_own_groups
@@ -216,19 +215,14 @@ class TrainerAdapter(Job[Any]):
     def note_for_checkpoint(self) -> bytes:
         """On all ranks, as the trainer writes one of its own. `join` takes it back."""
         with self.holding.set_aside():
-            return make_note(self._learner.state, self.has_group)
-
-    @property
-    def has_new_weights(self) -> bool:
-        """A new stage has just replaced those that the script had."""
-        return self._learner.state.has_new_weights
+            return self.make_note(self.has_group)
 
     def join(self, has_own_checkpoint: bool = False, note: bytes = b"") -> None:
         """The hooks that begin a run then see the weights that it begins with."""
         if has_own_checkpoint and self.progress.step:
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
         was_replaced = self.has_new_weights  # By an export's, over those of the trainer's own.
-        take_up_note(self._learner.state, note, self.rank)
+        self.take_up_note(note)
         super().join()
         if has_own_checkpoint and not self.progress.step and (was_replaced or self.has_new_weights):
             raise InputError(_OTHER_START)

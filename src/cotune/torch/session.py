@@ -36,6 +36,7 @@ from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.late_work import DONE
 from cotune.torch.checkpoint.recipe import Recipe, refuse_other_seed
 from cotune.torch.checkpoint.state import Progress, Stateful
+from cotune.torch.checkpoint.trainers_note import make_note, take_up_note
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
@@ -489,6 +490,18 @@ class Session(Generic[Batch]):
         present = self.holding.set_aside() if self.holds_last_step else nullcontext()
         with present, self.holding.earlier_weights():
             self._learner.state.export(Path(folder))
+
+    @property
+    def has_new_weights(self) -> bool:
+        """A new stage has just replaced those that the script had."""
+        return self._learner.state.has_new_weights
+
+    def make_note(self, has_group: bool) -> bytes:
+        """For a host's own checkpoint: what that would lack of the job's state."""
+        return make_note(self._learner.state, has_group)
+
+    def take_up_note(self, note: bytes) -> None:
+        take_up_note(self._learner.state, note, self.rank)
 
     def while_running(self) -> AbstractContextManager[None]:
         """For a subclass: it is entered for as long as the job runs."""

@@ -211,11 +211,6 @@ class SessionStep(Generic[Batch]):
         return counts == {updater.own_accumulation} and updater.counted == 1
 
     @property
-    def ends_scripts_batch(self) -> bool:
-        """Whether the job has joined several of the owner's batches, and one has just ended."""
-        return not (self.is_own or self.given % self._learner.updater.own_accumulation)
-
-    @property
     def is_aborted(self) -> bool:
         """Before `update`: it is known already that the step will come again."""
         return self._engine.step_is_aborted
