@@ -431,7 +431,7 @@ A resume compares a sampler's indices, or a stream's first batch, with the check
 
 The job copies the arrays of a stream that might refill them, and keeps each batch until its step commits, so a process that stays in the job never reads its epoch again.
 
-An evaluation between steps gets rank 0's buffers, except where the script has written to one since the step. A buffer that is added in training is shared too. If it is not persistent, a resume brings it back unless the pass that made it also gave its module more than numbers, and no later step has updated it. A buffer that a skipped step has registered and spoiled is removed, so that its module registers it anew.
+An evaluation between steps gets rank 0's buffers, except where the script has written to one since the step. A buffer that is added in training is shared too. If it is not persistent, a resume brings it back, unless no later step has updated it and the pass that made it also noted a number. A buffer that a skipped step has registered and spoiled is removed, so that its module registers it anew.
 
 While a job streams, a byte rounds each step's change of a running mean or variance by up to an eighth. Other buffers cross whole, as do those two after the script has written to them. At most 16 workers of a pod code, and each machine lands every piece.
 

@@ -164,3 +164,11 @@ def test_going_back_behind_the_first_files_leaves_no_stale_one(relaunch, tmp_pat
         again = relaunch(lightning, EARLY, 7, saving=saving)
     other = LATE | {4: 1.25}
     assert_same(again(scores=other), lightning(tmp_path / "a", other, saving=saving, is_stock=True))
+
+
+def test_a_copy_of_a_file_is_the_scripts_own(relaunch, tmp_path):
+    again = relaunch(lightning, EARLY)
+    (copies := tmp_path / "disk" / "milestones").mkdir()
+    shutil.copy(next((tmp_path / "disk").glob("*.ckpt")), copies / "2.ckpt")
+    again()
+    assert (copies / "2.ckpt").exists()

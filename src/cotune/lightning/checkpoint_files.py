@@ -39,6 +39,8 @@ class _Mark(NamedTuple):
     step: int
     # None unless it was among the best.
     score: float | None
+    # Its path in the callback's folder. A copy elsewhere, or a file beside it, is the script's.
+    name: str
 
 
 class CheckpointFiles:
@@ -156,7 +158,10 @@ class CheckpointFiles:
             return False
         if earlier := self._earlier.get(number):
             path = _moved(earlier, str(self._savers[number].dirpath), path)
-        return self._written.get(path) != mark.step
+        return self._name(number, path) == mark.name and self._written.get(path) != mark.step
+
+    def _name(self, number: int, path: str) -> str:
+        return path.removeprefix(os.path.join(str(self._savers[number].dirpath), ""))
 
     def _copy_in(self, number: int, earlier: str) -> None:
         """The logger has made a new folder, or the script has. The old one stays as it is."""
@@ -187,8 +192,10 @@ class CheckpointFiles:
             self._savers[number].best_k_models.get(path),
             trainer.strategy.save_checkpoint,
         )
-        facts = self._run, self._job, number, trainer.global_step
-        mark = json.dumps([*facts, None if score is None else float(score)])
+        facts, name = (self._run, self._job, number, trainer.global_step), self._name(number, path)
+        mark = json.dumps(
+            [*facts, None if score is None else float(score), self._name(number, path)]
+        )
 
         def write_marked(checkpoint: dict[str, Any], *others: Any, **options: Any) -> None:
             write(checkpoint | {"cotune": f"cotune wrote this file: {mark}\n"}, *others, **options)

@@ -12,12 +12,13 @@ from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.built_buffers import BuiltBuffers
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
+from cotune.torch.tensors import late_buffers
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
-from cotune.torch.tensors.notes import holders, owner_of
+from cotune.torch.tensors.notes import owner_of
 
 # Before the name of a buffer that a new process's model may lack.
 _ADDED = "added "
-# Before that of one which no step has updated since, and which comes back with its notes.
+# Before that of one which no step has updated since, and which its module makes only once.
 _LATE = "late "
 NOTES = "modules' notes"
 
@@ -76,13 +77,14 @@ class PassingBuffers:
 
     def state_dict(self) -> dict[str, Any]:
         self._buffers.find_notes()
-        saved, tensors = self._buffers.notes.saved(), self._tensors()
-        unsaved = {path for path, its in saved.items() if its is None}
-        for key in [*tensors]:
-            name = key.removeprefix(".")
-            if name in self._buffers.restorable and not unsaved & holders([name]):
-                tensors[_LATE + key] = tensors.pop(key)
-        notes = {_path(path): its for path, its in saved.items()}
+        notes = {_path(path): its for path, its in self._buffers.notes.saved().items()}
+        tensors = {
+            _LATE + key if key.removeprefix(".") in self._buffers.lasting else key: buffer
+            for key, buffer in self._tensors().items()
+        }
+        for prefix, module in self._model.named_modules():
+            due = late_buffers.expected(module).items()
+            tensors |= {f"{_LATE}{prefix}.{name}": saved for name, saved in due}
         return tensors | ({NOTES: notes} if notes else {})
 
     def _tensors(self) -> dict[str, Any]:
@@ -113,16 +115,14 @@ class PassingBuffers:
         )
 
     def _load_late(self, saved: Mapping[str, Tensor]) -> None:
-        given = {_path(key) for key in saved if key.startswith((_LATE, _ADDED))}
-        for name in [it for it in self._buffers.restorable if _path(it) not in given]:
-            self._buffers.remove_late(name)
+        late_buffers.forget(self._model.modules())
         late = by_path({key: it for key, it in saved.items() if key.startswith(_LATE)})
         # Of the wrappers that have one path, the innermost module comes last.
-        prefixes = {_path(prefix): prefix for prefix, _ in self._model.named_modules() if late}
+        modules = {_path(prefix): it for prefix, it in self._model.named_modules() if late}
         for path, value in late.items():
-            owner, _, attribute = path.rpartition(".")
-            if owner in prefixes:
-                self._buffers.give_late(f"{prefixes[owner]}.{attribute}".removeprefix("."), value)
+            owner, _, name = path.rpartition(".")
+            if owner in modules and modules[owner]._buffers.get(name) is None:
+                late_buffers.expect(modules[owner], name, value)
 
     def _load_tensors(self, saved: Mapping[str, Tensor]) -> set[str]:
         """Returns the names of those that the model has no place for."""

@@ -1,7 +1,7 @@
 """Gives all workers the same buffers and frozen parameters before a forward pass, as DDP does."""
 
 from collections.abc import Iterable, Mapping
-from itertools import chain, starmap
+from itertools import chain, filterfalse, starmap
 from math import inf
 from operator import attrgetter, methodcaller
 from typing import Any, NamedTuple, TypeAlias
@@ -19,7 +19,7 @@ from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.tensors.extra_state import ExtraState
 from cotune.torch.tensors.flat import Places
 from cotune.torch.tensors.memory import address, is_flat, local, raw
-from cotune.torch.tensors.notes import ABSENT, Notes
+from cotune.torch.tensors.notes import Notes
 from cotune.torch.tensors.registered import Registered
 
 # What fits in a round's verdict, beside its tally.
@@ -104,8 +104,8 @@ class Buffers:
         # again, so that is given only the ones that training has `updated` since.
         self._late: set[str] = set()
         self.updated: set[str] = set()
-        # And those that it need not make again, each with what its module had in its place.
-        self.restorable: dict[str, object] = {}
+        # And those that it makes once, which then get the saved values.
+        self.lasting: set[str] = set()
         # False if no step can come again, so that a broadcast cannot wait until it is needed.
         self.may_redo = True
         # As all workers held them after the last step; as this one began the step; and ended it.
@@ -165,24 +165,6 @@ class Buffers:
         self.notes.begin()
         self._registered.begin(self._modules)
         self._extra_state.begin()
-
-    def give_late(self, name: str, value: Tensor) -> None:
-        """One that is `restorable`, from a checkpoint."""
-        module, attribute = self._owner(name)
-        if getattr(module, attribute, None) is None:
-            self.restorable[name] = module._buffers.get(attribute, ABSENT)
-            module.register_buffer(attribute, value.clone(), persistent=False)
-            self._late.add(name)
-            self._registered.begin({})
-
-    def remove_late(self, name: str) -> None:
-        """A checkpoint is of before its module made it."""
-        (module, attribute), was = self._owner(name), self.restorable.pop(name)
-        if was is ABSENT:
-            module._buffers.pop(attribute, None)
-        else:
-            module._buffers[attribute] = None
-        self._registered.begin({})
 
     def find_notes(self, was_loaded: bool = False) -> None:
         """Between steps. What a load has changed tells nothing."""
@@ -426,8 +408,7 @@ class Buffers:
                     if buffer is not None:
                         first.setdefault(id(buffer), (prefix + name, buffer))
             self._named = dict(first.values())
-            added = self._registered.restorable(self.notes).items()
-            self.restorable |= {name: was for name, was in added if not self._is_persistent(name)}
+            self.lasting.update(filterfalse(self._is_persistent, self._registered.added_for_good()))
             self._extra_state.watch(self._modules.values())
             self.notes.watch({prefix[:-1]: module for prefix, module in self._modules.items()})
         return self._named

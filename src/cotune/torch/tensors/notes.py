@@ -26,7 +26,7 @@ class Notes:
     """Modules go by their paths, and buffers by their names in the model."""
 
     def __init__(self) -> None:
-        # Those that have buffers or notes, or hold one that has buffers.
+        # Those that have buffers, or hold one that does.
         self._modules: dict[str, nn.Module] = {}
         # Their attributes when the buffers were last read; and with their buffers as a step began.
         self._seen: dict[str, _Attributes] = {}
@@ -40,24 +40,19 @@ class Notes:
 
     def watch(self, modules: Mapping[str, nn.Module]) -> None:
         owners = (at for at, it in modules.items() if it._buffers and not isinstance(it, _NormBase))
-        paths = holders(f"{at}." for at in owners) | (self._first.keys() & modules.keys())
-        self._modules = {path: modules[path] for path in paths}
+        self._modules = {path: modules[path] for path in holders(f"{at}." for at in owners)}
 
     def look(self, changed: Iterable[str]) -> None:
         """These buffers have, since the last call."""
         for path in {*map(owner_of, changed)} & self._seen.keys() & self._modules.keys():
-            self.add(path, changes(self._seen[path], self._modules[path]))
+            if found := changes(self._seen[path], self._modules[path]):
+                self._first[path] = found | self._first.get(path, {})
             for name, (record, was) in self._seen_records[path].items():
                 if records.has_changed(record, was):
                     self._first_records.setdefault(path, {}).setdefault(name, was)
                     self._first.setdefault(path, {})
         self._seen = {path: vars(it).copy() for path, it in self._modules.items()}
         self._seen_records = {path: _records_in(held) for path, held in self._seen.items()}
-
-    def add(self, path: str, found: _Attributes) -> None:
-        """Notes of that module, as they were until now."""
-        if found:
-            self._first[path] = found | self._first.get(path, {})
 
     def begin(self) -> None:
         """Just after a `look`."""
@@ -86,8 +81,9 @@ class Notes:
             notes = {name: held[name] for name in sorted(self._first[path]) if name in held}
             is_whole = all(map(_is_number, notes.values())) and not _has_cache(held)
             for name, first in sorted(self._first_records.get(path, {}).items()):
-                notes[name + _CONTENTS] = to_save = records.to_save(held.get(name), first)
-                is_whole &= to_save is not None
+                # One that has outgrown a record was a log, and the others are saved without it.
+                if (to_save := records.to_save(held.get(name), first)) is not None:
+                    notes[name + _CONTENTS] = to_save
             found[path] = notes if is_whole else None
         return found
 
@@ -128,12 +124,6 @@ def changes(old: _Attributes, module: nn.Module) -> _Attributes:
     names = (old.keys() | new.keys()) - {"training"}
     pairs = ((name, old.get(name, ABSENT), new.get(name, ABSENT)) for name in names)
     return {n: was for n, was, now in pairs if was is not now and _is_note(was) and _is_note(now)}
-
-
-def has_only_notes(old: _Attributes, module: nn.Module) -> bool:
-    """Whether all that it has been assigned since could be saved."""
-    new = vars(module).items()
-    return all(_is_number(now) for name, now in new if old.get(name, ABSENT) is not now)
 
 
 def _records_in(attributes: _Attributes) -> _Records:

@@ -3,9 +3,9 @@
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 
-from cotune.torch.tensors.notes import ABSENT, Notes, changes, has_only_notes, holders, owner_of
+from cotune.torch.tensors.notes import ABSENT, changes, holders, owner_of
 
 
 class Registered:
@@ -32,21 +32,11 @@ class Registered:
             if buffer is not None and before.get(name) is None
         ]
 
-    def restorable(self, notes: Notes) -> dict[str, object]:
-        """Those `added` with only notes beside them, and what stood in their place.
-
-        A new process's module can be given such a buffer, and will not make it again.
-        """
+    def added_for_good(self) -> list[str]:
+        """Of those `added`. One beside which its module has noted more than a flag is a cache."""
         modules = zip(self._modules.items(), self._before, strict=True)
-        by_path = {prefix[:-1]: (module, *before) for (prefix, module), before in modules}
-        found = {}
-        for name in self.added():
-            around = {path: by_path[path] for path in holders([name]) & by_path.keys()}
-            if all(has_only_notes(was, module) for module, was, _ in around.values()):
-                found[name] = by_path[owner_of(name)][2].get(name.rpartition(".")[2], ABSENT)
-                for path, (module, was, _) in around.items():
-                    notes.add(path, changes(was, module))
-        return found
+        tables = {prefix[:-1]: (was, vars(module)) for (prefix, module), (was, _) in modules}
+        return [name for name in self.added() if not _has_key(*tables[owner_of(name)])]
 
     def take_back(self, names: Iterable[str]) -> None:
         """With all else that their modules have registered or noted in this step."""
@@ -70,3 +60,8 @@ class Registered:
                 table[key] = before
                 if before is ABSENT:
                     del table[key]
+
+
+def _has_key(before: dict[str, Any], now: dict[str, Any]) -> bool:
+    assigned = (it for name, it in now.items() if before.get(name, ABSENT) is not it)
+    return not all(isinstance(it, bool | Tensor) for it in assigned)
