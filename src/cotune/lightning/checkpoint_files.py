@@ -192,7 +192,7 @@ class CheckpointFiles:
             self._savers[number].best_k_models.get(path),
             trainer.strategy.save_checkpoint,
         )
-        facts, name = (self._run, self._job, number, trainer.global_step), self._name(number, path)
+        facts = self._run, self._job, number, trainer.global_step
         mark = json.dumps(
             [*facts, None if score is None else float(score), self._name(number, path)]
         )
