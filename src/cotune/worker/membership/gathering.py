@@ -74,6 +74,8 @@ class Gathering:
         # Of the last group, as far as a new lead knows them.
         self.earlier_doors: dict[int, Address] = {}
         self._doors_of, self._sent_on = 0, set[int]()
+        # Those that have connected since all were told of a signal.
+        self._untold: set[int] = set()
         # Ranks with a new process, whose earlier one has had no door that this lead knows of.
         self._doorless: set[int] = set()
         # By rank that another process wants, since when its holder has said nothing.
@@ -199,8 +201,7 @@ class Gathering:
         self._to_see_off.add(rank)
         self._roster.found(self._clock(), rank)
         self.post(self._roster.hello(hello))
-        if self._roster.leaving:  # Or else its busy script would be awaited beyond their grace.
-            self.post([(rank, Leaving(waited_s=self._roster.signalled_for(self._clock())))])
+        self._untold.add(rank)
         if rank in (probation := self._roster.probation).waiting:
             words = "rank %d has held the job up before, so must first stay in touch for %g s"
             _log.warning(words, rank, probation.wait_s(rank))
@@ -311,6 +312,13 @@ class Gathering:
         has_time = self._clock() - since < max(wait_s(place.checkpoint_every), roster.restart_s)
         return has_time and await probe_door(place, door) != "vacant"
 
+    def _tell_of_signal(self, rank: int, present: Present) -> None:
+        """A rank that knew of none would wait for its busy script beyond the others' grace."""
+        leaving = self._roster.leaving
+        if leaving and present.live and rank in self._untold and rank not in leaving:
+            self._untold.remove(rank)
+            self.post([(rank, Leaving(waited_s=self._roster.signalled_for(self._clock())))])
+
     def _settle_ping(self, rank: int) -> None:
         if settled := self._pings.pop(rank, None):
             settled.set()
@@ -324,6 +332,7 @@ class Gathering:
             case Present():
                 self._doors[rank] = message.ports.door
                 self._learn_doors(message)
+                self._tell_of_signal(rank, message)
                 self._roster.answer(rank, message)
                 if self._context.has_rank_state:
                     self.post(self._roster.tell_of(message))
@@ -334,6 +343,7 @@ class Gathering:
             case Leaving(is_so):
                 if is_so and not self._roster.leaving:
                     self.post([(other, message) for other in self._channels])
+                    self._untold = set()
                 self._roster.note_leaving(self._clock(), rank, is_so)
                 self._on_arrival()
             case Left():
