@@ -8,4 +8,6 @@ A `Session` finds such calls by tripwires in `.grad`. Under a host the manual sa
 
 It must not refuse a script that calls `model.zero_grad()` after each of its own batches, where the job joins several of those in a step. A call at the end of one of the script's own batches is passed over in such a step, and any call in a mirrored one. Assigning `None` to `.grad` leaves no trace, and still drops nothing.
 
+Under Accelerate only a module's call counts. The first fix also refused `optimizer.zero_grad()` as a loop's first line, which stock passes over (clients3/4).
+
 Test: `test_zero_grad_between_a_hosts_passes_is_refused` in `tests/pytorch/test_scripts_gradients.py`.

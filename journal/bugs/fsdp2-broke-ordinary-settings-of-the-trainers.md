@@ -11,7 +11,7 @@ Ids: clients2/2 to clients2/6. State: fixed. A model found them, testing from ou
 | A bf16 policy was refused | The count was a float, which FSDP2 cast to bf16. Later passes would have been misweighed by that rounding | It is an integer, as stock's is |
 | `evaluate()` before `train()` was refused | The root was still whole as the optimizer was made | It is sharded again first |
 
-A second forward pass with another count would also give the slope, but would move a teacher twice. It is still used for a loss that reads the count as a plain number.
+A second forward pass with another count would also give the slope, but would move a teacher twice. It is still used for a loss that reads the count as a plain number, or inside a checkpoint. The first fix forgot that second case, and a tester's job failed as its loss was recomputed (clients3/5).
 
 Not fixed, and only read: plain tensors that a Lightning callback makes by `to_local()` are saved from one rank.
 

@@ -12,6 +12,8 @@ In a mirrored or rested step only one pod's workers add to the tally, and each s
 | A target that the last evaluation met ended as `missed` | The last, empty round was mirrored, and no later step could carry a follower's word | That round is done again as a plain sum | One sum at 32 bits at the end of a mirrored job with a held-out target |
 | With BatchNorm, one kill ended mirroring | A pod offered the buffers of its lowest rank, whose lane may lack place 0 | Offers are ranked by the place that they are of | None |
 
+The first fix of the last report had every mirrored step of a job with a held-out target done again, and its test looked only at the outcome. A tester found 39 aborts in 40 steps (core3/1).
+
 The first design for rest made a job's first step a plain sum. That costs a whole gradient on the very links for which rest exists, and runs a resting rank's loop once. The roll call costs nothing.
 
 The other readers were read too. `more`, the sums and the sketches are of the whole batch. A follower whose buffers, moments or data differ gets another sum, which ends mirroring within two steps, and the plain sum then refuses it. So a mirrored job whose ranks hold different data still applies two steps before its refusal.

@@ -2,6 +2,7 @@
 
 import io
 import os
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,6 +11,7 @@ import torch
 import transformers
 from torch import nn
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.utils.checkpoint import checkpoint
 
 import cotune.transformers
 from cotune.core.errors import InputError
@@ -26,6 +28,7 @@ CASES = {
     "reentrant": {"gradient_checkpointing": True, **REENTRANT},
     "evaluation first": {},
     "bf16": {},
+    "checkpointed loss": {},
 }
 
 
@@ -39,6 +42,8 @@ def hugging_face(folder, case, is_stock):
     shape = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
     config = transformers.LlamaConfig(vocab_size=32, num_hidden_layers=2, **shape)
     model, rows = transformers.LlamaForCausalLM(config), torch.randint(32, (6, 8))
+    if case == "checkpointed loss":
+        model.loss_function = partial(checkpoint, model.loss_function, use_reentrant=False)
     policy = MixedPrecisionPolicy(torch.bfloat16 if case == "bf16" else None, torch.float32)
     for part in () if is_stock else (*model.model.layers, model):
         fully_shard(part, mesh=mesh_of_pods(), mp_policy=policy)

@@ -89,12 +89,11 @@ def reports_at_the_end():
         if job.own_steps == 8 and job.rank == 1:
             job.report(0.0)
 
-    loop(job, model, after_step)
-    return job.outcome
+    return [it.outcome for it in loop(job, model, after_step)], job.outcome
 
 
 def test_a_last_report_from_outside_the_leads_pod_counts(tmp_path):
-    assert launch(tmp_path, reports_at_the_end) == [("reached", "reached")]
+    assert launch(tmp_path, reports_at_the_end) == [((["applied"] * 8, "reached"),) * 2]
 
 
 def moves_a_teacher():

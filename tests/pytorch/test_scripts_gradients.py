@@ -63,6 +63,8 @@ def under_accelerate(drops, accumulation, pin):
     prepared, optimizer, loader = accelerator.prepare(model, optimizer, points(64))
     accelerator.resume()
     for number, (inputs, labels) in enumerate(loader):
+        if drops == "on top":
+            optimizer.zero_grad()
         with accelerator.accumulate(prepared):
             accelerator.backward(cross_entropy(prepared(inputs), labels))
             other.zero_grad()
@@ -79,5 +81,6 @@ def test_zero_grad_between_a_hosts_passes_is_refused(tmp_path):
     run = partial(Launcher(tmp_path, "cotune", 1).run, under_accelerate)
     with pytest.raises(RuntimeError, match="zero_grad between"):
         run("a layer's", 4, (32, 4))
+    np.testing.assert_array_equal(run("on top", 4, (32, 4)), run("", 4, (32, 4)))
     # The job's larger batch is no accumulation of the script's.
     np.testing.assert_array_equal(run("after each step", 1, (32, 4)), run("", 1, (32, 4)))

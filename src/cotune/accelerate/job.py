@@ -24,6 +24,7 @@ from cotune.torch.update.rates import Rates
 
 class AcceleratorJob(TrainerAdapter):
     script_steps = counts_own_steps = True
+    host_gates_zero_grad = True
 
     def __init__(
         self, accelerator: Any, prepared: Any, others: OtherLoaders, options: Mapping[str, Any]

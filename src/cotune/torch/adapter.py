@@ -60,6 +60,8 @@ class TrainerAdapter(Job[Any]):
     """A job inside a trainer's loop."""
 
     is_hosted = True
+    # Its library passes over an optimizer's `zero_grad` within an accumulation.
+    host_gates_zero_grad = False
     data: Batches[Any]
     step: Step[Any] | None
 
@@ -81,7 +83,7 @@ class TrainerAdapter(Job[Any]):
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
     def while_running(self) -> AbstractContextManager[None]:
-        return noticing_zero_grad(self._on_zero_grad)
+        return noticing_zero_grad(self._on_zero_grad, not self.host_gates_zero_grad)
 
     def _on_zero_grad(self, parameters: Iterable[Tensor]) -> None:
         """Between two of the script's own batches it only tidies up, though the job joins them."""

@@ -344,7 +344,8 @@ class Learner(Generic[Batch]):
         ends = self.ends_together and self.state.progress.finished
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
         # Only a sum shows whether all ranks end. And no later step could carry another pod's word.
-        self.mirror.objects |= self.mirror.is_on and (ends or self._awaits_word)
+        is_last_word = self._awaits_word and self.state.progress.finished
+        self.mirror.objects |= self.mirror.is_on and (ends or is_last_word)
         # Nor could one give back what that pod judged just before the pods united.
         self.mirror.objects |= self.mirror.is_on and bool(self.state.average.kept("average"))
         objects = self.mirror.objects or self.resizer.objects

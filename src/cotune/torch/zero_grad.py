@@ -16,7 +16,9 @@ BETWEEN_PASSES = (
 
 
 @contextmanager
-def noticing_zero_grad(on_call: Callable[[Iterable[Tensor]], None]) -> Iterator[None]:
+def noticing_zero_grad(
+    on_call: Callable[[Iterable[Tensor]], None], of_optimizers: bool
+) -> Iterator[None]:
     """On the classes, as a script may call it on any part of its model."""
 
     def noticed(method: Any, parameters: Callable[[Any], Iterable[Tensor]]) -> Any:
@@ -27,14 +29,16 @@ def noticing_zero_grad(on_call: Callable[[Iterable[Tensor]], None]) -> Iterator[
 
         return zero_grad
 
-    stock = {kind: kind.zero_grad for kind in (nn.Module, Optimizer)}
-    for kind, parameters in (nn.Module, nn.Module.parameters), (Optimizer, _stepped_by):
-        kind.zero_grad = noticed(stock[kind], parameters)  # type: ignore[method-assign]
+    kinds: dict[Any, Any] = {nn.Module: nn.Module.parameters}
+    kinds |= {Optimizer: _stepped_by} if of_optimizers else {}
+    stock = {kind: kind.zero_grad for kind in kinds}
+    for kind, parameters in kinds.items():
+        kind.zero_grad = noticed(stock[kind], parameters)
     try:
         yield
     finally:
         for kind, method in stock.items():
-            kind.zero_grad = method  # type: ignore[method-assign]
+            kind.zero_grad = method
 
 
 def _stepped_by(optimizer: Optimizer) -> Iterator[Tensor]:

@@ -32,7 +32,7 @@ class Trial(ExitStack):
         super().__init__()
         self._told, self._pod, self._generators = told, pod, Generators({})
         self._random_state = self._generators.capture()
-        self._was_read, count = False, told.float()
+        self._was_read, self._hides_slope, count = False, False, told.float()
         if pod:  # Any backward pass would run FSDP2's collectives, so the slope goes forward.
             self.enter_context(forward_ad.dual_level())
             self._count = forward_ad.make_dual(count, torch.ones(()))  # type: ignore[no-untyped-call]
@@ -49,6 +49,9 @@ class Trial(ExitStack):
                     if pod and call.__name__ in _ASKED_BY_FSDP:
                         return call(*args, **kwargs or {})
                     trial._was_read = True
+                    if pod and _is_checkpointed():  # It would be recomputed with no slope.
+                        trial._hides_slope = True
+                        return call(*args, **kwargs or {})
                     args, kwargs = tree_map_only(cls, lambda _: trial._count, (args, kwargs or {}))
                     if call in (Tensor.numpy, Tensor.__array__, Tensor.__float__):
                         args = args[0].detach(), *args[1:]
@@ -82,10 +85,19 @@ class Trial(ExitStack):
             slope = forward_ad.unpack_dual(loss).tangent  # type: ignore[no-untyped-call]
         else:
             [slope] = torch.autograd.grad(loss, self._count, retain_graph=True, allow_unused=True)
-        return None if slope is None else slope.detach()
+        return None if slope is None or self._hides_slope else slope.detach()
 
     def _again(self, repeat: Callable[[], float]) -> float:
         """With the same random numbers, and without moving them on."""
         with self._generators.seeded(0):
             self._generators.restore(self._random_state)
             return repeat()
+
+
+def _is_checkpointed() -> bool:
+    """PyTorch refuses to disable the hooks of saved tensors while some are set."""
+    try:
+        with torch.autograd.graph.disable_saved_tensors_hooks(""):
+            return False
+    except RuntimeError:
+        return True
