@@ -196,7 +196,7 @@ A model that wrote none of the above read it. Its own repairs, in the first tabl
 
 ### The audit's exit code
 
-The five failed runs' records were not kept, so none could be traced. Seed 6202 was run again for 200 s, on two cores. It made 515 rounds, and most spoilers found too little. It had one breach, which is [real](../docs/known-bugs.md#wrong-answers): a job that met its target in its first step ended with settled weights.
+The five failed runs' records were not kept, so none could be traced. Seed 6202 was run again for 200 s, on two cores. It made 515 rounds, and most spoilers found too little. It had one breach, which is [real](../README.md): a job that met its target in its first step ended with settled weights.
 
 Too little evidence and a breach both gave 1, as did a missing `nft`. A thread of the audit that died gave nothing. Now 1 means a breach, and 2 that there is no verdict.
 Letting a job with under 40 steps train on for 50 of its last 90 s was tried, and removed. Its one run shared two cores with a live test, and made 36 rounds. Jobs then failed to end in time, and one that had no grant sent 17.8 kB in 10 s where the judge allows 16.4.

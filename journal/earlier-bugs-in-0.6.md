@@ -38,7 +38,7 @@ Each copy was ported by the step in the last column, and exits 0.
 | script | unedited, it | the port |
 | --- | --- | --- |
 | `connectors`: `epoch_file_overwritten`, `last_save_state_never_written`, `larger_budget_drops_epoch_end` (2), `merged_lora_ruins_checkpoint` (1) | is refused at its relaunch, before it trains | `accelerator.resume()` |
-| `crew/signal_during_handover` (1) † | **is not refused, and does 150 steps again.** All ranks sleep through the grace after a commit. The log says so, and it is [a known bug](../docs/known-bugs.md#steps-are-lost) | `step_done()` |
+| `crew/signal_during_handover` (1) † | **is not refused, and does 150 steps again.** All ranks sleep through the grace after a commit. The log says so, and it is [a known bug](../README.md) | `step_done()` |
 | `crew/replacement_with_state` (1) † | goes back to its checkpoint, and says so, as a killed rank's `state` dies with it | `shared` |
 | `cases/resized_stream` (1) † | is refused before it trains | `data_order="any"` |
 | `cases/second_stage` (1) † | is refused before it trains | `stage`, and `keep=["optimizer"]` |

@@ -26,5 +26,5 @@ A model that listed the promises of 0.5.0 found 25 contradictions. The numbers b
 | 12, 13, 14 | The store's page says what crosses, that the two caps add up, and that a whole pod may be lost |
 | 15, 16, 18, 19, 20, 22, 24 | The page, help text or table that was wrong has been mended. Packing's 4 to 10 bits are for links under the 32 Mb/s a core at which it sends 11 |
 | 21 | The way back is from 0.5.0 on. The step from 0.4.0 refuses before it changes anything |
-| 23 | See [the short last step](../../docs/known-bugs.md) |
+| 23 | See [the short last step](../../README.md) |
 | 25 | The limit of 1.05 stays promised, and its miss stays listed, as only work on speed can mend it |

@@ -1,4 +1,4 @@
-"""Harm by streaming, on emulated pods. Each that remains has a line in docs/known-bugs.md."""
+"""Harm by streaming, on emulated pods. Each that remains has a line in the README's known issues."""
 
 from dataclasses import replace
 from functools import partial

@@ -1,4 +1,4 @@
-"""Each of these has a line in docs/known-bugs.md."""
+"""Each of these has a line in the README's known issues."""
 
 import asyncio
 
