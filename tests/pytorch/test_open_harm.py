@@ -1,4 +1,4 @@
-"""Harm by streaming, on emulated pods. Each that remains has a line in the README's known issues."""
+"""Harm by streaming, on emulated pods. Each that remains is among the known issues."""
 
 from dataclasses import replace
 from functools import partial
