@@ -33,7 +33,8 @@ def test_its_ledger_is_left_in_a_format_that_it_refuses(old, cluster):
             await members.close()
 
     cluster.job("stopped")  # A leader answers.
-    assert asyncio.run(formats()) == {2}
+    # A disk moves on to 3 once its replica has heard from all the others.
+    assert asyncio.run(formats()) in ({2}, {2, 3})
 
 
 def test_a_job_resumes_from_its_stash(old, cluster, tmp_path):
