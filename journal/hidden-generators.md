@@ -39,3 +39,11 @@ A generator that is made after the loop has begun, where no walk from the loader
 ## A check that this loosens
 
 This goes back on a part of [asking the script](asking-the-script.md). `torch/search.py` and `torch/strays.py` read a script's closures, globals and variables, so `tests/test_no_introspection.py` now excepts them. They look only for objects of a generator's type. That test also excepts `torch/streaming/bounds.py`, which asks whether cotune is its caller.
+
+## What a tester then broke
+
+A model tested these fixes against 0.6.0 and found scripts that they had harmed. Two parts changed.
+
+**The loop's own generators are no longer restored.** The contract says that a loop's variables start again, so a script may skip its own stream to the resumed step. With the restore it moved twice. Nothing at a resume tells such a script from one that does not skip, and a refusal would stop both. Sparing only those that an iterator holds was considered, but it leaves a plain `for` that skips wrong. So that part is undone: what only the script's variables lead to starts again, unless `state` names it. A loader's processes still keep all that they draw from.
+
+**A resume makes a late generator only if the code plainly does nothing else.** Comparing the types of the holder's other attributes missed a list that is filled and a number that is set. Comparing their values would still miss work outside the holder. Never making one was the simplest, but it refuses a module that makes an unseeded generator in `forward`, or seeds it for each use, and 0.6.0 resumed both rightly. So `torch/making.py` reads the `if`. What it does not recognise costs a batch or a refusal. It is a third exception in `tests/test_no_introspection.py`.

@@ -17,6 +17,8 @@ FRAME_READERS = {
 }
 # These look for generators, which they know by their types: see journal/hidden-generators.md.
 SEARCHERS = {"torch/search.py", "torch/strays.py"}
+# It can only stop a resume from making a generator, or from asking for one that is made anew.
+MAKING = "torch/making.py"
 
 
 def files_with(pattern):
@@ -27,7 +29,7 @@ def files_with(pattern):
 
 def test_no_module_reads_a_scripts_code():
     # That one asks if Accelerate is its caller.
-    assert files_with(CODE) <= {"accelerate/reading.py"} | SEARCHERS
+    assert files_with(CODE) <= {"accelerate/reading.py", MAKING} | SEARCHERS
 
 
 def test_no_further_module_reads_a_frames_variables():

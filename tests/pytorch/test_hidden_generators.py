@@ -1,7 +1,7 @@
 """A resume is exact or refused, wherever a script keeps a generator and whenever it makes it."""
 
 import random
-from collections import deque
+from collections import UserDict, UserList, deque
 from functools import cache, partial
 from types import SimpleNamespace
 
@@ -13,6 +13,8 @@ from torch.utils.data import ConcatDataset, DataLoader, IterableDataset, get_wor
 from cotune.core.errors import InputError
 from cotune.torch import Job, Session, finds, source
 from cotune.torch.data.batches import Batches
+from cotune.torch.generators import Generators
+from cotune.torch.search import Walk
 from tests.pytorch.toys import Line
 
 STEPS, SAMPLES = 14, 20
@@ -216,25 +218,121 @@ def test_too_many_generators_for_a_checkpoint_are_refused(tmp_path, monkeypatch)
 
 
 @pytest.mark.parametrize("has_loader", [True, False])
-def test_generators_in_the_scripts_own_variables_are_resumed(has_loader, tmp_path):
+def test_the_loops_own_generators_start_again_so_that_it_can_skip_them(has_loader, tmp_path):
+    def noises(rng):
+        while True:
+            yield rng.random()
+
     def draws(steps, **options):
-        first, second, third = (
-            random.Random(41),
-            random.Random(41),
-            torch.Generator().manual_seed(41),
-        )
-        model, drawn = Line(), []
+        plain, stream = random.Random(41), noises(np.random.default_rng(41))
+        named, model, drawn = torch.Generator().manual_seed(41), Line(), []
         parts = model, torch.optim.SGD(model.parameters()), *[[1] * 4] * has_loader
-        job = (Job if has_loader else Session)(*parts, max_steps=steps, **options)
+        job = (Job if has_loader else Session)(
+            *parts, max_steps=steps, state={"named": named}, **options
+        )
         for step in job.steps():
+            for _ in range(0 if drawn else job.own_steps):
+                plain.random(), next(stream)
             for _ in step:
-                drawn += first.random(), second.gauss(), torch.rand((), generator=third).item()
+                drawn += plain.random(), next(stream), torch.rand((), generator=named).item()
                 step.record(0.0)
             step.commit()
         job.export(tmp_path)
         return drawn
 
     assert draws(5) + draws(9, resume=tmp_path) == draws(9)
+
+
+class SettingUp:
+    """No attribute comes with its generator, or changes its type."""
+
+    def __init__(self):
+        self.rng, self.mean = None, 0.0
+
+    def __call__(self):
+        if self.rng is None:
+            self.rng = random.Random(1)
+            self.mean = 5.0
+        return self.mean + self.rng.random()
+
+
+class SettingUpElsewhere(SettingUp):
+    def __call__(self):
+        if self.rng is None:
+            self.rng = self.open()
+        return self.mean + self.rng.random()
+
+    def open(self):
+        self.mean = 5.0
+        return random.Random(1)
+
+
+class AskingTwice(SettingUp):
+    def __call__(self):
+        self.mean += 5.0 * (self.rng is None)
+        self.rng = self.rng or random.Random(1)
+        return self.mean + self.rng.random()
+
+
+@pytest.mark.parametrize("loading", LOADING)
+@pytest.mark.parametrize("kind", [SettingUp, SettingUpElsewhere, AskingTwice])
+def test_a_resume_skips_none_of_a_datasets_set_up(kind, loading, tmp_path):
+    def make():
+        return DataLoader(Drawn(kind()), 5, **LOADING[loading]), Noisy(float)
+
+    assert is_resumed(make, tmp_path, 7)
+
+
+def test_a_resume_is_refused_before_it_skips_a_modules_set_up(tmp_path):
+    with pytest.raises(InputError, match=r"Set `self.rng` in `__init__`"):
+        is_resumed(lambda: (DataLoader(range(4)), Noisy(SettingUp())), tmp_path, 7)
+
+
+def test_new_numbers_leave_a_constant_seed_as_it_is():
+    seeds = np.random.SeedSequence(0).spawn(2)
+    generators = Generators({"seed": seeds[0], "rng": np.random.default_rng(seeds[1])})
+    constants = [it.generate_state(1) for it in seeds]
+    seeding = generators.seeding(7)
+    assert [it.generate_state(1) for it in seeds] == constants
+    seeding.end()
+    children, start = set(), generators.capture()
+    for label in range(3):
+        generators.restore(generators.branches(start, label))
+        assert [it.generate_state(1) for it in seeds] == constants
+        children.update(map(spawned, seeds))
+    assert len(children) == 6
+
+
+@pytest.mark.parametrize(("kind", "size"), [(UserDict, 100), (UserList, 1000)])
+def test_records_are_not_searched(kind, size):
+    assert len(Walk({"data": [kind() for _ in range(size)]}).holders) == 1
+
+
+class Shuffling(IterableDataset):
+    def __iter__(self):
+        self.rng, self.rows = random.Random(1), [*range(10)]
+        self.rng.shuffle(self.rows)
+        return map(float, self.rows)
+
+
+class ShufflingElsewhere(IterableDataset):
+    def __iter__(self):
+        self.open()
+        return map(float, self.rows)
+
+    def open(self):
+        self.rng, self.rows = random.Random(1), [*range(10)]
+        self.rng.shuffle(self.rows)
+
+
+@pytest.mark.parametrize(
+    ("kind", "stop"), [(Shuffling, 10), (Shuffling, 11), (ShufflingElsewhere, 11)]
+)
+def test_a_stream_may_make_its_generator_for_each_epoch(kind, stop, tmp_path):
+    def make():
+        return DataLoader(kind(), 2, **LOADING["lasting"]), Noisy(float)
+
+    assert is_resumed(make, tmp_path, stop)
 
 
 class Stream(IterableDataset):

@@ -51,6 +51,16 @@ def test_its_processes_draw_on(kind, loading, stop, tmp_path):
             loader._iterator._shutdown_workers()
 
 
+def test_its_collate_function_stays_the_scripts_while_the_job_runs():
+    loader, seen = (
+        StatefulDataLoader(range(8), 4, collate_fn=torch.tensor, **LOADING["lasting"]),
+        [],
+    )
+    run(lambda: (loader, Noisy(lambda: seen.append(vars(loader).copy()) or 0)), 3)
+    loader._iterator._shutdown_workers()
+    assert {(it["collate_fn"], it["worker_init_fn"]) for it in seen} == {(torch.tensor, None)}
+
+
 def test_the_script_gets_its_loader_back():
     loader = StatefulDataLoader(range(8), 4, collate_fn=torch.tensor, **LOADING["lasting"])
     run(lambda: (loader, Noisy(float)), 2)

@@ -134,10 +134,15 @@ def _branch(generator: Any, state: bytes, label: int) -> bytes:
     reseed(generator, seed)
     branch = _read(generator)
     undo()
-    if isinstance(generator, np.random.Generator):  # Its children are to be new too.
-        seeds = {"entropy": seed, "n_children_spawned": 1}
-        return encode_state(msgspec.json.decode(branch) | {"seeds": seeds})
+    seeds = isinstance(generator, np.random.Generator) and generator.bit_generator.seed_seq
+    if isinstance(seeds, np.random.SeedSequence):  # Its children are to be new too.
+        return encode_state(msgspec.json.decode(branch) | {"seeds": _spawning_anew(seeds, seed)})
     return branch
+
+
+def _spawning_anew(seeds: np.random.SeedSequence, seed: int) -> dict[str, Any]:
+    """Only its count moves, as the script may keep the sequence as a constant seed."""
+    return {**seeds.state, "n_children_spawned": 1 + mix(seed) % 2**30}
 
 
 class Seeding:
@@ -357,6 +362,6 @@ def reseed(generator: Any, seed: int) -> None:
     elif isinstance(generator, np.random.Generator):
         generator.bit_generator.state = type(generator.bit_generator)(seed).state
     elif isinstance(generator, np.random.SeedSequence):
-        _set_sequence(generator, {"entropy": seed})
+        _set_sequence(generator, _spawning_anew(generator, seed))
     else:
         generator.seed(seed)

@@ -2,6 +2,7 @@
 
 import builtins
 import dis
+import gc
 import random
 import sys
 import sysconfig
@@ -29,6 +30,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils.data import Dataset
 
 from cotune.core.errors import InputError
 from cotune.torch.generators import (
@@ -40,6 +42,7 @@ from cotune.torch.generators import (
     parts_of,
     reseed,
 )
+from cotune.torch.making import is_made_alone, is_made_anew
 
 
 class Made(NamedTuple):
@@ -60,6 +63,8 @@ LATE = "late"
 # A rank's generators go into one message several times over.
 ROOM_BYTES = 1 << 20
 _MOST_PARTS, _SAMPLED = 30_000, 8
+# More are records, though each can be indexed or called.
+_MOST_HELPERS = 512
 # After so many, a search is followed by a rest of so many times its length.
 _SEARCHES_IN_VAIN, _REST = 32, 200
 _PLAIN = frozenset({NoneType, bool, int, float, str, bytes, Tensor, nn.Parameter, np.ndarray})
@@ -86,7 +91,7 @@ def _cached(function: Function) -> Function:
 class Walk:
     """All that `roots` lead to. It samples a long collection of data, so it may miss some."""
 
-    def __init__(self, roots: Mapping[str, object]) -> None:
+    def __init__(self, roots: Mapping[str, object], opens_iterators: bool = False) -> None:
         self.generators: dict[str, Any] = {}
         self.holders: dict[str, object] = {}
         # The `id`s of all that several places hold.
@@ -103,7 +108,9 @@ class Walk:
                 if is_own_generator(part):
                     self.generators[path] = part
                 elif path in roots or not _is_closed(type(part)):
-                    held = [it for it in _held(part) if type(it[1]) not in _PLAIN]
+                    opens = opens_iterators and isinstance(part, Iterator)
+                    every = chain(_held(part), enumerate(gc.get_referents(part) if opens else ()))
+                    held = [it for it in every if type(it[1]) not in _PLAIN]
                     queue += ((f"{path}.{key}", it) for key, it in held)
                     self.holders[path] = part
 
@@ -119,6 +126,11 @@ class Search:
         self._in_vain, self._rests_until = 0, 0.0
         self._search()
         self._early = {*generators.names}
+
+    @property
+    def found(self) -> Iterable[object]:
+        """Also those for which there is no room."""
+        return self._walk.generators.values()
 
     def refresh(self, may_wait: bool = False) -> None:
         """A script whose parts change in every step would otherwise be searched in each."""
@@ -146,7 +158,7 @@ class Search:
     def make(self, late: Late) -> None:
         """Makes the missing ones as the script would.
 
-        Not one that came with other attributes, as the code that sets those would no longer run.
+        Not one that comes with any other work, as the code that does that would no longer run.
         """
         self.refresh()
         for path in late.keys() - self._generators.names:
@@ -156,6 +168,7 @@ class Search:
                 made.kind in _MAKERS
                 and holder is not None
                 and _outline(holder, name) == made.others
+                and is_made_alone(holder, name)
             ):
                 _put(holder, name, _MAKERS[made.kind]())
         self.refresh()
@@ -200,7 +213,8 @@ class Search:
             return None
         kind = type(getattr(generator, "bit_generator", generator))
         is_special = is_scripts(kind) or id(generator) in self._walk.shared
-        return Made("" if is_special else kind.__name__, _outline(holder, name), lasts=True)
+        lasts = not is_made_anew(holder, name)
+        return Made("" if is_special else kind.__name__, _outline(holder, name), lasts)
 
 
 class _Watch:
@@ -268,11 +282,21 @@ def _is_open(value: object) -> bool:
 
 
 def refuse_unmade(path: str) -> InputError:
+    name = path.rpartition(".")[2]
+    advice = f"Set `self.{name}`" if name.isidentifier() else "Make it"
     return InputError(
         f"the checkpoint has a generator, {path}, that the script makes only later, so a resume "
-        f"cannot restore it. Set `self.{path.rpartition('.')[2]}` in `__init__` instead, with any "
-        'seed. To go on with new random numbers, pass keep=["generators"]'
+        f"cannot restore it. {advice} in `__init__` instead, with any seed. To go on with new "
+        'random numbers, pass keep=["generators"]'
     )
+
+
+def with_remade(states: States, later: Iterable[States]) -> States:
+    """None of its generators lasts that a process has since been seen to make anew."""
+    remade = {path for each in later for path, it in late_in(each).items() if not it.lasts}
+    late = late_in(states)
+    late |= {path: late[path]._replace(lasts=False) for path in remade & late.keys()}
+    return states | {LATE: msgspec.msgpack.encode(late)} if late else states
 
 
 def late_in(states: States) -> Late:
@@ -335,7 +359,7 @@ def _items(part: Any) -> _Held:
     if (size := len(part)) > LONGEST:
         is_plain = kind in (list, tuple)
         sample = part[:: size // _SAMPLED] if is_plain else _values(part, _SAMPLED)
-        if size > _MOST_PARTS or not any(map(_may_draw, sample)):
+        if size > _MOST_PARTS or not any(_may_draw(it, size) for it in sample):
             return ()
     if not issubclass(kind, dict):
         return enumerate(_values(part, size))
@@ -344,13 +368,14 @@ def _items(part: Any) -> _Held:
     return ((key if isinstance(key, str | int) else f"#{n}", it) for n, (key, it) in items)
 
 
-def _may_draw(item: Any) -> bool:
+def _may_draw(item: Any, among: int) -> bool:
     """As a dataset, a transform or a generator may, and unlike a sample."""
     if issubclass(kind := type(item), _COLLECTIONS):
         return any(map(is_own_generator, _values(item, LONGEST)))
     if kind in _PLAIN or issubclass(kind, Tensor | np.generic | set | frozenset):
         return False
     acts = any(hasattr(kind, name) for name in ("__getitem__", "__iter__")) or callable(item)
+    acts &= issubclass(kind, Dataset) or (among <= _MOST_HELPERS and not issubclass(kind, Mapping))
     return acts or any(map(is_own_generator, (item, *_table(item).values())))
 
 

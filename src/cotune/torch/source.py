@@ -43,8 +43,8 @@ class Worker(NamedTuple):
         for name, holder in holders.items():
             generators.add(helpers_of(holder, name))
         # Checkpoints know those by these names, so a wider search comes second.
-        generators.add(Walk(dict(islice(parts.items(), 1))).generators, ROOM_BYTES)
-        finds = Finds(generators, {**watched, **holders}, self.named)
+        generators.add(of_data := Walk(dict(islice(parts.items(), 1))).generators, ROOM_BYTES)
+        finds = Finds(generators, {**watched, **holders}, self.named, of_data.values())
         if self.seed is not None:
             generators.restore(Generators({}).from_seed(self.seed % 2**32))
         return generators, finds

@@ -106,6 +106,11 @@ def name_of(generator: object, start: str, path: str) -> str:
     return f"{PREFIX}{type(generator).__name__} {start}: {path}"
 
 
+def in_variables() -> Iterable[object]:
+    """The generators that the script's variables lead to, also through an iterator."""
+    return Walk(dict(_variables()), opens_iterators=True).generators.values()
+
+
 def _variables() -> Iterator[tuple[str, object]]:
     """Of the script's calls that are under way. Only a walk finds PyTorch's generators."""
     for frame, _ in traceback.walk_stack(None):

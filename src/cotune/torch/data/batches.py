@@ -378,8 +378,6 @@ class Batches(Source[Batch]):
         self._mine = self._batches = iter(())
         if self._loading:
             self._loading.close()
-        if self.reader.stateful:
-            self.reader.stateful.close()
 
     def offer(self) -> States:
         """Dealt batches need one order, though the ranks' generators may differ."""

@@ -20,7 +20,14 @@ from cotune.torch import strays
 from cotune.torch.finds import Finds
 from cotune.torch.generators import Generators, Seeding, States, mix
 from cotune.torch.likeness import hashes
-from cotune.torch.search import LATE, ROOM_BYTES, late_in, refuse_unmade, search_in_process
+from cotune.torch.search import (
+    LATE,
+    ROOM_BYTES,
+    late_in,
+    refuse_unmade,
+    search_in_process,
+    with_remade,
+)
 from cotune.torch.tensors.memory import raw
 from cotune.torch.tools import swapped
 
@@ -251,8 +258,9 @@ class Loading:
         loader, processes = self._user_loader, self.processes
         streams = "batch_sampler" not in order and "sampler" not in order
         states = processes.at_opening if streams else processes.states
+        states = {at: with_remade(it, processes.states.values()) for at, it in states.items()}
         collate = (counting(loader) if streams else loader).collate_fn
-        hooks = InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
+        hooks = InProcess(loader.worker_init_fn, loader.collate_fn, collate, states, decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
         hooks.lasts, hooks.loan = loader.persistent_workers, processes.loan
         if self.finds and loader.num_workers:

@@ -1,8 +1,9 @@
 """Saves and restores a loader, and its parts, by their own `state_dict`."""
 
 from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from itertools import count
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -123,9 +124,16 @@ class StatefulLoader:
         has_processes = _is_torchdatas(loader) and loader.num_workers
         self._processes = StatefulProcesses(loader) if has_processes else None
 
-    def close(self) -> None:
-        if self._processes:
-            self._processes.close()
+    def _hooked(self) -> AbstractContextManager[None]:
+        return self._processes.hooked() if self._processes else nullcontext()
+
+    def _iterator(self) -> Iterator[Any]:
+        with self._hooked():
+            return cast(Iterator[Any], iter(self._loader))
+
+    def _state(self) -> bytes:
+        with self._hooked():  # Asking may open it.
+            return _pack("loader", self._loader)
 
     def cursors(self, drawn_from: set[str]) -> dict[int, Cursor]:
         return {
@@ -155,7 +163,7 @@ class StatefulLoader:
 
     def set_by_script(self) -> bytes:
         """Its state, if that has changed since the last read."""
-        state = self._after_read and _pack("loader", self._loader)
+        state = self._after_read and self._state()
         return b"" if state == self._after_read else state
 
     def restore(self, set_by_script: bytes) -> None:
@@ -177,13 +185,13 @@ class StatefulLoader:
             self._processes.end_epoch()
         if start:
             _load(self._loader, start.state)
-        self._batches = iter(self._loader)
+        self._batches = self._iterator()
 
     def _read_on(self, passed: int, start: Cursor | None, opening: States) -> Iterator[Any]:
         self._generators.restore(start.generators if start else {})
         may_shuffle = bool(start and start.digest is not None)
         for number in count(passed):
-            state = start.state if start else _pack("loader", self._loader)
+            state = start.state if start else self._state()
             processes = dict(self._processes.states) if self._processes else {}
             cursor = Cursor(state, self._generators.capture(), processes=processes)
             self._cursors[number] = cursor
@@ -191,7 +199,7 @@ class StatefulLoader:
             start, self.first = None, self.first or cursor
             may_shuffle |= not number and self._generators.capture() != cursor.generators
             cursor.digest = digest(batch) or 0 if may_shuffle else None
-            self._after_read = _pack("loader", self._loader)
+            self._after_read = self._state()
             if batch is _END:
                 return
             yield batch
@@ -210,7 +218,7 @@ class StatefulLoader:
 
     def _next(self) -> Any:
         if self._batches is None:
-            self._batches = iter(self._loader)
+            self._batches = self._iterator()
         batch = next(self._batches, _END)
         if self._processes and batch is _END:
             self._processes.end_epoch()

@@ -1,13 +1,16 @@
 """The generators in the processes of torchdata's loader, whose state leaves them out.
 
-The job cannot copy that loader, so it gives it hooks. Whoever reads it still gets plain batches.
+The job cannot copy that loader, so it lends it hooks while it opens it. Whoever reads it still
+gets plain batches.
 """
 
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
 
 from cotune.torch.data.loading import InProcess
 from cotune.torch.generators import States
+from cotune.torch.tools import swapped
 
 # By a batch's `id`: the process that made it, and that one's states. Only the job takes them out.
 _reports: dict[int, tuple[int, States]] = {}
@@ -16,11 +19,15 @@ _MOST_REPORTS = 1024
 
 class StatefulProcesses:
     def __init__(self, loader: Any) -> None:
-        self._loader, self._own = loader, (loader.worker_init_fn, loader.collate_fn)
+        self._loader = loader
         # After the batches that have been read. New processes begin with these.
         self.states: dict[int, States] = {}
-        hooks = _Hooks(*self._own, loader.collate_fn, self.states, decoys=0, inherited={})
-        loader.worker_init_fn, loader.collate_fn = hooks.start, hooks.report
+
+    def hooked(self) -> AbstractContextManager[None]:
+        """An iterator that is made in here keeps the hooks."""
+        start, collate = self._loader.worker_init_fn, self._loader.collate_fn
+        hooks = _Hooks(start, collate, collate, self.states, decoys=0, inherited={})
+        return swapped(self._loader, worker_init_fn=hooks.start, collate_fn=hooks.report)
 
     def begin_with(self, states: dict[int, States]) -> None:
         self.states.clear()
@@ -33,9 +40,6 @@ class StatefulProcesses:
     def note(self, batch: object) -> None:
         if report := _reports.pop(id(batch), None):
             self.states[report[0]] = report[1]
-
-    def close(self) -> None:
-        self._loader.worker_init_fn, self._loader.collate_fn = self._own
 
 
 class _Hooks(InProcess):
