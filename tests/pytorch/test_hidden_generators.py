@@ -13,6 +13,7 @@ from torch.utils.data import ConcatDataset, DataLoader, IterableDataset, get_wor
 from cotune.core.errors import InputError
 from cotune.torch import Job, Session, finds, source
 from cotune.torch.data.batches import Batches
+from cotune.torch.data.loading import Loading
 from cotune.torch.generators import Generators
 from cotune.torch.search import Walk
 from tests.pytorch.toys import Line
@@ -281,6 +282,40 @@ def test_a_resume_skips_none_of_a_datasets_set_up(kind, loading, tmp_path):
         return DataLoader(Drawn(kind()), 5, **LOADING[loading]), Noisy(float)
 
     assert is_resumed(make, tmp_path, 7)
+
+
+class Appending:
+    def __init__(self):
+        self.rngs, self.files = {}, []
+
+    def __call__(self):
+        if not self.rngs:
+            self.rngs["noise"] = random.Random(1)
+            self.files.append("opened")
+        return len(self.files) + self.rngs["noise"].random()
+
+
+@pytest.mark.parametrize("stop", [1, 7])
+@pytest.mark.parametrize("loading", LOADING)
+@pytest.mark.parametrize("kind", [Opening, Appending])
+def test_each_part_of_a_dataset_sets_itself_up_once(kind, loading, stop, tmp_path):
+    def make():
+        data = ConcatDataset([Drawn(kind(), 2) for _ in range(10)])
+        return DataLoader(data, 5, True, **LOADING[loading]), Noisy(float)
+
+    assert is_resumed(make, tmp_path, stop)
+
+
+def test_a_twin_sets_its_dataset_up_and_draws_on():
+    def loading():
+        return Loading(DataLoader(Drawn(SettingUp()), num_workers=1))
+
+    real, twin = loading(), loading()
+    next(batches := real.indexed(iter([[0], [1]])))
+    twin.processes = real.processes.copy()
+    twin.do_without_processes(None)
+    twin.take_states(real.states())
+    assert [*twin.indexed(iter([[1]]))] == [*batches]
 
 
 def test_a_resume_is_refused_before_it_skips_a_modules_set_up(tmp_path):

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sized
 from contextlib import suppress
 from functools import cache, partial
-from itertools import chain, islice
+from itertools import accumulate, chain, islice
 from operator import call
 from pathlib import Path
 from types import (
@@ -30,7 +30,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.utils.data import Dataset
+from torch.utils.data import Dataset, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.generators import (
@@ -183,17 +183,29 @@ class Search:
         """Each would begin again with the numbers that it has given already."""
         self._due |= {path: mix(path, label) for path in paths}
 
+    def open_parts(self, paths: Iterable[str]) -> None:
+        """Loads a sample of each part that lacks one of these, as a batch reaches only some."""
+        holders, parts = self._walk.holders, dict[str, Any]()
+        for path in sorted({*paths} - self._generators.names):
+            above = accumulate(path.split("."), "{}.{}".format)
+            inner = [at for at in above if at not in self._roots and _is_part(holders.get(at))]
+            parts |= {at: holders[at] for at in inner[-1:]}
+        for part in parts.values():
+            with suppress(Exception):  # That sample may be meant never to be loaded.
+                part[0]
+
     def rehearsal(self, wanted: Collection[str] | None) -> Callable[[], None]:
         """Gives what takes back a batch's draws, and its new generators but for the `wanted`."""
         holders, states = self._walk.holders, self._generators.capture()
-        tables = {path: dict(_table(it)) for path, it in holders.items() if _has_attributes(it)}
+        undos = {path: _keeping(it) for path, it in holders.items() if _has_attributes(it)}
 
         def take_back() -> None:
             if wanted is not None and self._watch.has_changed:
                 for path in Walk(self._roots).generators.keys() - {*states, *wanted}:
-                    if (at := path.rpartition(".")[0]) in tables:
-                        _table(holders[at]).clear()
-                        _table(holders[at]).update(tables[at])
+                    if type(holders.get(at := path.rpartition(".")[0])) in (dict, list):
+                        at = at.rpartition(".")[0]
+                    if at in undos:
+                        undos[at]()
             self.refresh()
             self._generators.restore(states)
 
@@ -262,6 +274,27 @@ class _Watch:
     def _add_attributes(self, places: Iterable[tuple[object, Any]]) -> None:
         getters = (partial(_attribute, *it) for it in places)
         self._getters += (it for it in getters if _is_open(it()))
+
+
+def _is_part(holder: object) -> bool:
+    kind = type(holder)
+    is_indexed = hasattr(kind, "__getitem__") and hasattr(kind, "__len__")
+    is_dataset = issubclass(kind, Dataset) or not hasattr(kind, "__iter__")
+    return is_indexed and is_dataset and not issubclass(kind, IterableDataset)
+
+
+def _keeping(holder: object) -> Callable[[], None]:
+    """Gives what puts back its attributes, and the short lists and dicts that a set-up may fill."""
+    held = (it for it in _table(holder).values() if type(it) in (dict, list))
+    short = (it for it in held if len(it) <= _MOST_HELPERS)
+    copies = [(it, it.copy()) for it in (_table(holder), *short)]
+
+    def put_back() -> None:
+        for items, before in copies:
+            items.clear()
+            (items.update if isinstance(items, dict) else items.extend)(before)
+
+    return put_back
 
 
 def _attribute(holder: object, name: str) -> object:

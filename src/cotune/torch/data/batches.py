@@ -366,6 +366,7 @@ class Batches(Source[Batch]):
             loader.collate_fn(
                 fetch(loader.dataset, self._ahead[0], loader.batch_sampler is not None)
             )
+            search.open_parts(unmade)
             take_back()
             self.reader.parts.restore(states)
         if is_own:

@@ -23,6 +23,7 @@ from cotune.torch.likeness import hashes
 from cotune.torch.search import (
     LATE,
     ROOM_BYTES,
+    Search,
     late_in,
     refuse_unmade,
     search_in_process,
@@ -120,6 +121,9 @@ class Loading:
         # In a twin: the worker's iterator, which must never try to end the worker's processes.
         self._inherited: object = None
         self._generators = Generators({})
+        self._search: Search | None = None
+        # In a twin: the generators that only the dataset's own code can make.
+        self._unmade: set[str] = set()
         # Of the script's process, whose other generators a forked one may draw from too.
         self.finds: Finds | None = None
         self.origins: dict[str, int] = {}
@@ -169,6 +173,7 @@ class Loading:
         self._generators, search = search_in_process(*parts, loader.num_workers)
         for each in late:  # The other rank's processes have made the same.
             search.make(each)
+        self._search, self._unmade = search, {it for each in late for it in search.unmade(each)}
 
     def _as_process(self, number: int) -> AbstractContextManager[None]:
         count, dataset = self._user_loader.num_workers, self._user_loader.dataset
@@ -178,6 +183,14 @@ class Loading:
     def _load_here(self, indices: Any) -> Any:
         loader, generators, states = self._user_loader, self._generators, self.processes.states
         process = self.processes.turn % loader.num_workers
+        if self._search and self._unmade:
+            take_back = self._search.rehearsal(self._unmade)
+            with self._as_process(process):
+                samples = fetch(loader.dataset, indices, loader.batch_sampler is not None)
+                self._search.open_parts(self._unmade)
+            loader.collate_fn(samples)
+            take_back()
+            self._unmade = set()
         own, threads = generators.capture(), torch.get_num_threads()
         generators.restore(states.get(process, {}))
         torch.set_num_threads(1)
@@ -381,6 +394,7 @@ class InProcess:
         if self.first and (loan or names - Generators({}).names):
             take_back = self._rehearsal(None if loan else names)
             self.make_batch(fetch(self._dataset, self.first[0], self.is_batched))
+            search.open_parts(search.unmade(late))
             take_back()
         if (unmade := search.unmade(late)) and self.may_refuse and not loan:
             raise refuse_unmade(min(unmade))
