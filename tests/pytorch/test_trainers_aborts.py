@@ -7,6 +7,7 @@ from contextlib import nullcontext
 
 import lightning.pytorch as pl
 import pytest
+import torch
 import transformers
 from transformers.trainer_callback import ExportableState
 
@@ -141,3 +142,24 @@ def test_a_death_as_tokens_are_counted_costs_no_step_or_token(issue_ticket, tmp_
     (_, tokens), _ = on_cluster(issue_ticket, tmp_path).run(counting_tokens, tmp_path, pin)
     for began_at, counted in launcher.run(counting_tokens, tmp_path, pin):
         assert began_at >= 5 and counted == tokens
+
+
+def test_the_jobs_own_calls_of_a_save_hook_leave_the_generators_alone(tmp_path):
+    class Previewing(Module):
+        def training_step(self, batch, number):
+            return super().training_step(batch, number) * torch.rand(())
+
+        def on_save_checkpoint(self, checkpoint):
+            checkpoint["preview"] = torch.rand(3)
+
+        def on_load_checkpoint(self, checkpoint):
+            self.preview = checkpoint["preview"]
+
+    def train(kind):
+        pl.seed_everything(0, verbose=False)
+        kind(**QUIET, max_epochs=2).fit(module := Previewing(), points(16), points(8))
+        return weights(module)
+
+    with hosting.ticket(tmp_path):
+        ours = train(Trainer)
+    assert ours == pytest.approx(train(pl.Trainer), abs=1e-5)

@@ -2,6 +2,7 @@
 
 import io
 import pickle
+import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -21,6 +22,7 @@ from cotune.lightning.checkpoint_files import CheckpointFiles
 from cotune.torch.adapter import has_own_hook
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.parts import ModelPart
+from cotune.torch.generators import Generators
 from cotune.torch.holding import copied, is_same
 from cotune.torch.tensors.memory import address, is_sharded
 from cotune.torch.tools import swapped
@@ -53,7 +55,7 @@ class SavedTrainerState:
         # Lightning's checkpoint from before that step, if the script's hooks keep state in it.
         self._boundary: dict[str, Any] | None = None
         self._has_boundary = False
-        self.asker = _Asker(self)
+        self.asker, self._thread = _Asker(self), threading.get_ident()
 
     def outdate(self) -> None:
         """Call it whenever hooks have run."""
@@ -211,6 +213,9 @@ class SavedTrainerState:
                 stack.enter_context(swapped(strategy, optimizer_state=_common_state))
             for owner, state in self._noted:
                 stack.enter_context(swapped(owner, state_dict=partial(copy, state)))
+            if self.may_meet and threading.get_ident() == self._thread:
+                # The stock trainer makes no checkpoint here, so what hooks draw must not count.
+                stack.callback((generators := Generators({})).restore, generators.capture())
             try:
                 return dict(dump(False)), True
             except Exception as error:
