@@ -64,6 +64,22 @@ def test_a_signal_is_heard_and_takes_its_course_where_no_handler_can_run(tmp_pat
     assert code == -signal.SIGTERM and (tmp_path / "saved").exists()
 
 
+def test_a_loader_that_dies_as_the_signal_is_noted_is_not_heard_of(monkeypatch):
+    monkeypatch.setattr(preemption.Preemption, "_remind", lambda *_: None)
+    heard, numbers = [], (signal.SIGTERM, signal.SIGCHLD)
+    before = {n: signal.signal(n, lambda n, _: heard.append(n)) for n in numbers}
+    held = preemption.Preemption(25, lambda: signal.raise_signal(signal.SIGCHLD), int, int)
+    try:
+        held.arm()
+        signal.raise_signal(signal.SIGTERM)
+        held.deliver()
+        assert heard == [signal.SIGTERM]
+    finally:
+        held.disarm()
+        for number, handler in before.items():
+            signal.signal(number, handler)
+
+
 def test_a_loaders_death_does_not_throw_the_script_out_while_a_signal_is_held_back(monkeypatch):
     monkeypatch.setattr(preemption.Preemption, "_remind", lambda *_: None)
     heard, numbers = [], (signal.SIGTERM, signal.SIGCHLD)

@@ -246,6 +246,8 @@ class Preemption:
     def _hear(self, number: int, frame: FrameType | None) -> None:
         if os.getpid() != self._pid:  # A loader's process.
             return None if self._delivering else self._pass_on(number, frame)
+        if not self._delivering:
+            self._hold_children()  # At once, as the same signal may be ending a loader's processes.
         with self._noting:
             if self._listener:
                 self._listener.drain()
@@ -257,16 +259,16 @@ class Preemption:
             if is_first:
                 self._note(number)
         # torchrun passes a second Ctrl-C on as SIGTERM.
-        is_ctrl_c = signal.SIGINT in (number, self.pending)
-        if self.pending is not None and reminded:
+        is_ctrl_c, is_again = signal.SIGINT in (number, self.pending), not (is_first or is_late)
+        if self.pending is None:  # A reminder that came too late.
+            self._release_children(catches_up=True)
+        elif reminded:
             if self.due.is_set():
                 self._on_due()
             elif self._is_stuck():
                 is_ctrl_c = self._theirs[number] is signal.default_int_handler
                 raise KeyboardInterrupt if is_ctrl_c else LeftStep(128 + number)
-        elif is_first or is_late:
-            self._hold_children()
-        elif is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
+        elif is_again and is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
             self._when_safe(self.deliver)
         return None
 

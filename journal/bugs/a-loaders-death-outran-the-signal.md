@@ -1,0 +1,10 @@
+# A signal to a worker's whole group could leave the last step unsaved
+
+Ids: core3/3. State: fixed, but for the few instructions before the handler's first line. A model found it from outside.
+
+Slurm signals all of a worker's processes, so a loader's die too, and PyTorch raises wherever it hears of that. The handler held `SIGCHLD` back only after it had noted the signal and started a thread, which waits.
+In 3 of 12 tries the error came first, and the job went back to its last checkpoint.
+
+The handler now holds `SIGCHLD` back before it does anything else.
+
+Test: `test_a_loader_that_dies_as_the_signal_is_noted_is_not_heard_of` in `tests/pytorch/test_preemption.py`.
