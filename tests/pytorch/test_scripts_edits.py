@@ -62,10 +62,16 @@ def test_a_clamp_that_changes_nothing_in_the_average_still_bounds_every_pass(way
     "between",
     [
         lambda weight, step: step % 2 and swap_and_restore(weight),
+        lambda weight, step: step % 2 and (weight.data.mul_(2).mul_(2), weight.data.div_(4)),
         lambda weight, _: weight.data.norm(),
         lambda weight, _: setattr(weight, "data", weight.data.float()),
     ],
-    ids=["other weights for an evaluation", "a reading", "a cast to its own type"],
+    ids=[
+        "other weights for an evaluation",
+        "two sets of them",
+        "a reading",
+        "a cast to its own type",
+    ],
 )
 def test_what_bounds_nothing_leaves_it_streaming(between):
     assert falling(between)[1]

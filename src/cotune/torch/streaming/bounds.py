@@ -27,7 +27,7 @@ class BoundWatch:
         # What the script has taken or given as a weight's `.data`, which counts writes by itself.
         self._aliases: list[tuple[int, Tensor]] = []
         self._assigned = Counter[int]()
-        self._was_partial = self.is_seen = False
+        self._was_suspect = self.is_seen = False
 
     def open(self) -> None:
         self._versions = [*map(_VERSION, self._weights)]
@@ -38,8 +38,8 @@ class BoundWatch:
     def close(self) -> None:
         """Other weights that are put in for an evaluation, and taken out again, are no bound.
 
-        Those make an even number of writes: now and then, or else to all of the weights. A restore
-        may also write once to each weight that was left alone.
+        Those make several writes: now and then, or else an even number to all of the weights.
+        A restore may also write once to each weight that was left alone.
         """
         if self not in _open:
             return
@@ -50,8 +50,9 @@ class BoundWatch:
             writes[place] += alias._version
         is_partial = 0 < len(+writes) < len(self._weights)
         counts = writes.values() if is_partial else [max(writes.values(), default=0)]
-        self.is_seen = any(it % 2 for it in counts) or (is_partial and self._was_partial)
-        self._was_partial = is_partial
+        is_suspect = is_partial or any(it % 2 for it in counts)
+        self.is_seen = 1 in counts or (is_suspect and self._was_suspect)
+        self._was_suspect = is_suspect
         self.cancel()
 
     def cancel(self) -> None:
