@@ -323,6 +323,18 @@ def test_a_resume_is_refused_before_it_skips_a_modules_set_up(tmp_path):
         is_resumed(lambda: (DataLoader(range(4)), Noisy(SettingUp())), tmp_path, 7)
 
 
+class SeedingEachUse(SettingUp):
+    def __call__(self):
+        if self.rng is None:
+            self.rng, self.mean = torch.Generator(), 5.0
+        self.rng.manual_seed(torch.randint(99, ()).item())
+        return self.mean + torch.rand((), generator=self.rng)
+
+
+def test_a_module_that_seeds_its_generator_for_each_use_is_not_refused(tmp_path):
+    assert is_resumed(lambda: (DataLoader(range(4)), Noisy(SeedingEachUse())), tmp_path, 7)
+
+
 def test_new_numbers_leave_a_constant_seed_as_it_is():
     seeds = np.random.SeedSequence(0).spawn(2)
     generators = Generators({"seed": seeds[0], "rng": np.random.default_rng(seeds[1])})
@@ -436,3 +448,19 @@ def test_a_generator_that_is_made_late_where_no_search_leads_is_resumed(tmp_path
         return DataLoader(range(4)), Noisy(lambda: cached().random())
 
     assert is_resumed(make, tmp_path, 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop may skip it itself")
+def test_a_loops_generator_that_state_does_not_name_is_resumed(tmp_path):
+    def draws(steps, **options):
+        rng, model, drawn = random.Random(43), Line(), []
+        job = Job(model, torch.optim.SGD(model.parameters()), [1] * 4, max_steps=steps, **options)
+        for step in job.steps():
+            for _ in step:
+                drawn.append(rng.random())
+                step.record(0.0)
+            step.commit()
+        job.export(tmp_path)
+        return drawn
+
+    assert draws(5) + draws(9, resume=tmp_path) == draws(9)

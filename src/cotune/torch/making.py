@@ -13,6 +13,7 @@ from types import CodeType, FunctionType
 
 # Each runs before the draws that it leads to.
 _ENTRIES = {"__getitem__", "__iter__", "__call__", "forward"}
+_SEEDERS = "seed", "manual_seed"
 _HARMLESS_CALLS = {
     *("Random", "RandomState", "Generator", "default_rng", "SeedSequence", "PCG64"),
     *("manual_seed", "seed", "initial_seed", "get_worker_info", "get_rank", "getpid", "randint"),
@@ -28,8 +29,8 @@ def is_made_alone(holder: object, name: str) -> bool:
 
 
 def is_made_anew(holder: object, name: str) -> bool:
-    """Each time that its holder is used, so its state never counts."""
-    return any(it.always_makes for it in _functions(holder, name) or ())
+    """Or seeded, each time that its holder is used, so its state never counts."""
+    return any(it.always_makes or it.always_seeds for it in _functions(holder, name) or ())
 
 
 class _Function:
@@ -41,6 +42,8 @@ class _Function:
         mentioning = [it for it in tree.body if any(map(self._is_it, ast.walk(it)))]
         sets = [it for it in mentioning if self._always_sets(it)]
         self.always_makes = tree.name in _ENTRIES and bool(sets) and sets[0] is mentioning[0]
+        later = [it for it in mentioning if not self._may_set(it)]
+        self.always_seeds = tree.name in _ENTRIES and any(map(self._seeds, later[:1]))
         makers += sets * (self.always_makes or tree.name == "set_epoch")
         self.makes = bool(makers) or is_cached
         known = {id(it) for maker in makers for it in ast.walk(maker)}
@@ -61,6 +64,20 @@ class _Function:
             return False
         targets = (it for target in node.targets for it in getattr(target, "elts", [target]))
         return any(map(self._is_it, targets)) and not any(map(self._is_it, ast.walk(node.value)))
+
+    def _may_set(self, node: ast.AST) -> bool:
+        return (
+            isinstance(node, ast.If) and not node.orelse and any(map(self._always_sets, node.body))
+        )
+
+    def _seeds(self, node: ast.AST) -> bool:
+        """That statement seeds it on every path, and has no other use for it."""
+        parts = [*ast.walk(node)]
+        uses = [it for it in parts if self._is_it(it)]
+        seeded = [it.value for it in parts if isinstance(it, ast.Attribute) and it.attr in _SEEDERS]
+        is_simple = isinstance(node, ast.Expr | ast.Assign | ast.Return)
+        branches = any(isinstance(it, ast.IfExp | ast.BoolOp) for it in parts)
+        return is_simple and not branches and len(uses) == 1 and uses[0] in seeded
 
     def _is_maker(self, node: ast.AST) -> bool:
         """`if rng is None: rng = ...`, or `rng = rng or ...`."""
@@ -93,7 +110,7 @@ class _Function:
         return True
 
     def _seeds_another(self, called: ast.AST) -> bool:
-        if not (isinstance(called, ast.Attribute) and called.attr in ("seed", "manual_seed")):
+        if not (isinstance(called, ast.Attribute) and called.attr in _SEEDERS):
             return False
         return not (self._is_it(called.value) or isinstance(called.value, ast.Call))
 
