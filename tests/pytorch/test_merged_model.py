@@ -82,3 +82,37 @@ def test_with_no_exact_copy_the_merged_model_is_not_acknowledged(issue_ticket, t
     assert max(it.step for it in events if isinstance(it, CheckpointAcknowledged)) < 5
     unbroken = Launcher(tmp_path, "ddp").run(merging_unsaid, 6, then, 99)
     np.testing.assert_allclose(launcher.run(merging_unsaid, 6, then, 99), unbroken, atol=1e-6)
+
+
+class Distilling(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.student = torch.nn.Linear(3, 2)
+        self.teacher = torch.nn.Linear(3, 2).requires_grad_(False)
+
+    def load_state_dict(self, saved):
+        if "teacher.weight" not in saved:
+            self._modules.pop("teacher", None)
+        return super().load_state_dict(saved)
+
+
+def dropping_its_teacher(steps):
+    torch.manual_seed(0)
+    model, done = Distilling(), []
+    optimizer = torch.optim.SGD(model.student.parameters(), 0.1)
+    session = Session(model, optimizer, max_steps=steps, pin=(32, 1))
+    for step in session.steps():
+        for _ in step:
+            (loss := model.student(torch.eye(3)).square().sum()).backward()
+            step.record(loss)
+        if step.commit().applied:
+            done.append(session.own_steps)
+            if session.own_steps == 2:
+                del model.teacher
+    return done
+
+
+def test_a_model_that_trains_on_in_another_form_is_saved_in_it(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    launcher.run(dropping_its_teacher, 4)
+    assert launcher.run(dropping_its_teacher, 6) == [[5, 6]] * 2

@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from torch import nn
 
 from cotune.core.pages import PASS_THREADS, mapping
 from cotune.torch.checkpoint import late_work, snapshots
@@ -41,7 +42,10 @@ _COPIES, _SPARE_BYTES = 5, 256 << 20
 
 class StepBoundary:
     def __init__(
-        self, learner: Learner[Any], model_state: Callable[[], Mapping[str, Any]] = dict
+        self,
+        learner: Learner[Any],
+        model_state: Callable[[], Mapping[str, Any]] = dict,
+        model: nn.Module | None = None,
     ) -> None:
         """`model_state` gives what a save would hold."""
         self._learner, state = learner, learner.state
@@ -57,7 +61,7 @@ class StepBoundary:
         self.is_done = False
         self.snapshot: Snapshot | None = None
         weights = [*learner.gradients.parameters, *learner.gradients.frozen]
-        self.form = ModelForm(model_state, weights)
+        self.form = ModelForm(model_state, weights, model)
         # The script has written to the weights in this launch.
         self.has_seen_write = False
         # A job on a cluster sets these: its shared shards, a pod's stream, and why not to save.

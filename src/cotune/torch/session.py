@@ -165,7 +165,7 @@ class Session(Generic[Batch]):
         self.outcome: JobOutcome | None = None
         self.holding = Holding(learner, model)
         learner.is_hosted = self.is_hosted
-        self.boundary = StepBoundary(learner, partial(self.holding.state_of, "model"))
+        self.boundary = StepBoundary(learner, partial(self.holding.state_of, "model"), model)
         # Own steps between two evaluations, or 0; and those that were done as this step began.
         self._evaluates_every = self._steps_before = 0
         # It holds copies of a last step, in case the script goes on to change its model's form.

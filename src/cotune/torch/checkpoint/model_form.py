@@ -1,9 +1,10 @@
 """Tells whether a launch could still load the model. It could not once an adapter is merged."""
 
 from collections.abc import Callable, Mapping, Sequence
+from itertools import chain
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
 
 from cotune.torch.tensors.memory import places_among
 
@@ -16,16 +17,32 @@ _LOST = (
 class ModelForm:
     """A further parameter loses nothing that was trained, so a script may add one."""
 
-    def __init__(self, saved: Callable[[], Mapping[str, Any]], weights: Sequence[Tensor]) -> None:
-        self._saved, self._weights = saved, weights
+    def __init__(
+        self,
+        saved: Callable[[], Mapping[str, Any]],
+        weights: Sequence[Tensor],
+        model: nn.Module | None,
+    ) -> None:
+        self._saved, self._weights, self._model = saved, weights, model
         self._shapes: dict[str, tuple[int, ...]] | None = None
+        # The modules' own tables, and what they held. To walk the model at each step costs more.
+        self._tables: list[dict[str, Any]] = []
+        self._outline: object = None
 
-    def note(self) -> None:
-        """As a step begins. A relaunch builds the model of this launch's first."""
-        if self._shapes is None:
-            state = self._saved()
-            keys = places_among(self._weights, state)
-            self._shapes = {_unpruned(key): tuple(state[key].shape) for key in keys}
+    def note(self, is_ending: bool) -> None:
+        """As a step begins. A form that trains on must be saved, or all later steps are lost."""
+        if self._shapes is not None and (is_ending or self._outline == self._read_outline()):
+            return
+        state = self._saved()
+        keys = places_among(self._weights, state)
+        self._shapes = {_unpruned(key): tuple(state[key].shape) for key in keys}
+        modules = self._model.modules() if self._model is not None else ()
+        self._tables = [table for it in modules for table in (it._parameters, it._modules) if table]
+        self._outline = self._read_outline()
+
+    def _read_outline(self) -> object:
+        held = chain.from_iterable(map(dict.values, self._tables))
+        return [*map(id, held)], [it.shape for it in self._weights]
 
     def objection(self, state: Mapping[str, Any] | None = None) -> str | None:
         """To that state dict, or else to the one that a save would hold."""

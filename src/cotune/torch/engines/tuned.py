@@ -175,7 +175,8 @@ class Tuned(Engine):
                 elif not request.answer.cancelled() or getattr(request, "is_binding", False):
                     assert isinstance(request, Compute)
                     self._trainer.note_start_if_needed()
-                    self._boundary.form.note()
+                    is_ending = self._learner.state.progress.finished or self._learner.asks_to_stop
+                    self._boundary.form.note(is_ending)
                     self._computing, self._learner.assignment = request, request.assignment
                     if (spec := request.assignment.spec) and spec.given != self._terms:
                         self._terms = spec.given
