@@ -11,7 +11,7 @@ import transformers
 
 from cotune.lightning import Trainer
 from cotune.torch.engines.tuned import Tuned
-from tests.pytorch.hosting import Crash, as_torchrun
+from tests.pytorch.hosting import Crash, as_torchrun, ticket
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.test_trainer_exits import launcher  # noqa: F401
 from tests.pytorch.test_transformers import build
@@ -120,3 +120,18 @@ def test_lightnings_own_callbacks_copy_a_stages_weights(launcher, tmp_path, name
 
     first = {key: torch.tensor(it) for key, it in run("staged").items()}
     assert run("staged", stage="second") == run("loaded", first)
+
+
+def test_a_subclass_may_save_its_model_once_more_with_each_checkpoint(tmp_path):
+    def saving_twice(kind):
+        class SavingTwice(kind):
+            def _save_checkpoint(self, *given):
+                super()._save_checkpoint(*given)
+                self.save_model()
+
+        return SavingTwice
+
+    with ticket(tmp_path):
+        given = {"max_steps": 2, "save_strategy": "steps", "save_steps": 2}
+        build(tmp_path / "out", subclass=saving_twice, **given)[0].train()
+    assert (tmp_path / "out" / "model.safetensors").exists()

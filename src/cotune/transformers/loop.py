@@ -10,7 +10,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
-from transformers.trainer_utils import has_length
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from cotune.accelerate.data import follow_accelerate, share_generators, shuffles, unprepare
 from cotune.core.errors import InputError
@@ -125,11 +125,14 @@ class Loop:
             with self.job.repeatable():
                 return on_save(*arguments)
 
-        def save_noted(output_dir: str, *arguments: Any, **options: Any) -> None:
+        def save_noted(output_dir: str | None = None, *arguments: Any, **options: Any) -> None:
             save_model(output_dir, *arguments, **options)
+            folder, step = Path(output_dir or ""), self._trainer.state.global_step
+            if folder.name != f"{PREFIX_CHECKPOINT_DIR}-{step}" or "_internal_call" not in options:
+                return  # A subclass's own call, which one rank may make alone.
             # Before the trainer's state, which makes the folder whole.
             if (note := self.job.note_for_checkpoint()) and self._trainer.args.should_save:
-                Path(output_dir, _NOTE).write_bytes(note)
+                (folder / _NOTE).write_bytes(note)
 
         def save_held(*arguments: Any, **options: Any) -> None:
             with self._ending(), self.job.repeatable():
