@@ -257,6 +257,12 @@ def test_an_export_with_no_tokenizer_gives_no_empty_one_and_spares_the_scripts(t
     assert transformers.AutoTokenizer.from_pretrained(tmp_path).encode("b a") == [2, 1]
 
 
+def test_an_export_hides_no_vocabulary_that_lies_in_its_folder(tmp_path):
+    (tmp_path / "vocab.txt").write_text("a\nb\n")
+    idle_job(gpt2()).export(tmp_path)
+    assert not (tmp_path / "tokenizer.json").exists()
+
+
 @pytest.mark.parametrize("name", ["mlp", "transformer", "model", "weight"])
 def test_an_adapters_name_takes_nothing_out_of_the_base(tmp_path, name):
     bare = (base := gpt2()).state_dict()

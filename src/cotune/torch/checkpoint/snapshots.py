@@ -37,7 +37,6 @@ from cotune.storage.checkpoints.weights import (
     NO_TOKENIZER,
     OWN,
     SLICES,
-    TOKENIZER_FILE,
     model_files,
     safetensors_parts,
 )
@@ -55,6 +54,7 @@ _TABLE_BYTES = 16_000_000
 OF_PODS = "of pods"
 # Moments stay in a shard's memory if they are this much of it.
 _WORTH_KEEPING = 0.9
+_TOKENIZERS = "tokenizer*.json", "vocab.txt", "vocab.json", "*.model"
 _WEIGHTS = (MODEL_PREFIX, "stream.weights.", "latest.", "average.")
 # What optimizers keep for each weight. A script may put more beside it, on one rank alone.
 _MOMENTS = re.compile(
@@ -310,7 +310,7 @@ def write_folder(
     partial = folder / f"{rank}-{os.getpid()}.partial"
     files = model_files([shared]) or {MODEL_FILE: b""}
     for name in [name for name, its in files.items() if its == NO_TOKENIZER]:
-        if (path := folder / name).exists() or path.with_name(TOKENIZER_FILE).exists():
+        if any(any((folder / name).parent.glob(pattern)) for pattern in _TOKENIZERS):
             del files[name]  # The script has saved its own there.
     for path, content in (
         *((folder / f"{owner}-step-{step}.shard", its) for owner, its in by_owner.items()),
