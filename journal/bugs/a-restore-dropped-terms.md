@@ -9,3 +9,5 @@ A model found it from outside: `tolerance=0`, given to a stopped job after the b
 A job with no checkpoint files nothing, as the merging of records takes a later one to have a checkpoint.
 
 Cost: each of the two commands waits up to 2 s for the store. Tests: the last two in `tests/controller/test_names_and_terms.py`.
+
+Open, and new with this fix (upkeep3/3, found by a model): a leader of 0.6.0 does not date the terms that it saves. If one changes what a newer leader has set, in mid-upgrade, a later restore brings the earlier terms back. An undated record looks like one from before any terms, which is the common case that the fix is for, so the fix stays. Test: `test_nor_does_it_after_a_restore`.

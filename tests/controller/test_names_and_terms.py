@@ -94,6 +94,20 @@ async def test_the_store_does_not_undo_what_a_leader_of_0_6_0_has_saved_since(ma
     assert world.controller.record(world.now, "run").weight == 3.0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.6.0 does not date its terms")
+@with_store
+async def test_nor_does_it_after_a_restore(make):
+    world = make()
+    await world.checkpoint(job := await world.launch("run"), 10)
+    world.kill(job)
+    await world.order(Weigh("run", 2.0))
+    key = records.job_prefix("run") + "record"
+    record = records.decode(key, world.ledger[key], JobRecord)
+    undated = records.encode(replace(record, weight=3.0, terms_given=(0.0, "")))
+    await world.restore(dict(world.ledger) | {key: undated})
+    assert world.controller.record(world.now, "run").weight == 3.0
+
+
 @with_store
 async def test_a_name_that_was_never_launched_is_deleted_if_its_ticket_has_put_objects(make):
     controller, found = (world := make()).controller, Findings(has_own_objects=True)
