@@ -136,8 +136,10 @@ def test_it_trains_on_with_no_controller_while_they_are_in_touch(resting):
 def test_they_go_on_if_all_that_are_awake_hang(resting, pods):
     world = resting(pods)
     world.at(5, world.hangs.update, dict.fromkeys(range(pods.count(0)), 300))
-    world.run()
-    assert TAKEN_OVER in judge(world) and not check(world.events).violations
+    assert world.run() and not check(world.events).violations
+    # A hung rank answers, but cannot hand over the steps that only its pod has taken.
+    behind = "lost work: generation 3 began behind rank {}, which was in reach"
+    assert judge(world) == [*map(behind.format, range(pods.count(0))), TAKEN_OVER]
     assert any(each.rank == len(pods) - 1 and each.at < 160 for each in world.of(RoundApplied))
 
 
