@@ -1,6 +1,6 @@
 # A sharded job's save waited for a rank that could never come back
 
-Ids: t-wide/1. State: fixed.
+Ids: core2/1. State: fixed.
 
 A model found it from outside. One machine of an FSDP2 job lost power in a pass, and the rest were signalled. The whole pod began its save 21 s later, too late for a slow spine, and a sharded job has no stash.
 

@@ -37,7 +37,8 @@ class ModelForm:
         keys = places_among(self._weights, state)
         self._shapes = {_unpruned(key): tuple(state[key].shape) for key in keys}
         modules = self._model.modules() if self._model is not None else ()
-        self._tables = [table for it in modules for table in (it._parameters, it._modules) if table]
+        tables = (table for it in modules for table in (it._parameters, it._modules))
+        self._tables = [it for it in tables if isinstance(it, dict) and it]  # Not TorchScript's.
         self._outline = self._read_outline()
 
     def _read_outline(self) -> object:

@@ -52,7 +52,7 @@ class ModelPart:
         """PyTorch's pruning renames a parameter, and gives it a mask."""
         for path, module in self._model.named_modules(remove_duplicate=False):
             prefix = uncompiled_name(path and f"{path}.")
-            for name in list(module._parameters):
+            for name, _ in [*module._parameters.items()]:  # TorchScript's cannot be iterated.
                 plain = name.removesuffix("_orig")
                 if {f"{prefix}{name}_orig", f"{prefix}{name}_mask"} <= saved.keys():
                     prune.identity(module, name)  # type: ignore[no-untyped-call]
