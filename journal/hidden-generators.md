@@ -47,3 +47,5 @@ A model tested these fixes against 0.6.0 and found scripts that they had harmed.
 **The loop's own generators are no longer restored.** The contract says that a loop's variables start again, so a script may skip its own stream to the resumed step. With the restore it moved twice. Nothing at a resume tells such a script from one that does not skip, and a refusal would stop both. Sparing only those that an iterator holds was considered, but it leaves a plain `for` that skips wrong. So that part is undone: what only the script's variables lead to starts again, unless `state` names it. A loader's processes still keep all that they draw from.
 
 **A resume makes a late generator only if the code plainly does nothing else.** Comparing the types of the holder's other attributes missed a list that is filled and a number that is set. Comparing their values would still miss work outside the holder. Never making one was the simplest, but it refuses a module that makes an unseeded generator in `forward`, or seeds it for each use, and 0.6.0 resumed both rightly. So `torch/making.py` reads the `if`. What it does not recognise costs a batch or a refusal. It is a third exception in `tests/test_no_introspection.py`.
+
+A model that tested `making.py` (draws2/5) made a generator in Lightning's `on_validation_start`, and the resume was refused. One that only methods of evaluation name, and that one of them makes with no look at whether it is there, now counts as made anew. Those methods are known by their names, so another name still meets the refusal. Test: `test_a_generator_that_each_evaluation_makes_for_itself_need_not_be_restored`.

@@ -15,6 +15,7 @@ from cotune.torch import Job, Session, finds, source
 from cotune.torch.data.batches import Batches
 from cotune.torch.data.loading import Loading
 from cotune.torch.generators import Generators
+from cotune.torch.making import is_made_anew
 from cotune.torch.search import Walk
 from tests.pytorch.toys import Line
 
@@ -333,6 +334,29 @@ class SeedingEachUse(SettingUp):
 
 def test_a_module_that_seeds_its_generator_for_each_use_is_not_refused(tmp_path):
     assert is_resumed(lambda: (DataLoader(range(4)), Noisy(SeedingEachUse())), tmp_path, 7)
+
+
+def test_a_generator_that_each_evaluation_makes_for_itself_need_not_be_restored():
+    class Evaluating:
+        def on_validation_start(self):
+            self.rng = torch.Generator().manual_seed(0)
+
+        def validation_step(self):
+            return torch.rand((), generator=self.rng)
+
+    class AlsoTraining(Evaluating):
+        def training_step(self):
+            return torch.rand((), generator=self.rng)
+
+    class ByAnOption(Evaluating):
+        def on_validation_start(self):
+            if self.is_noisy:
+                self.other = torch.Generator().manual_seed(0)
+            if self.once is None:
+                self.once = torch.Generator().manual_seed(0)
+
+    assert is_made_anew(Evaluating(), "rng") and not is_made_anew(AlsoTraining(), "rng")
+    assert is_made_anew(ByAnOption(), "other") and not is_made_anew(ByAnOption(), "once")
 
 
 def test_new_numbers_leave_a_constant_seed_as_it_is():

@@ -6,6 +6,7 @@ unless that `if` plainly does nothing else.
 
 import ast
 import inspect
+import re
 import textwrap
 from collections.abc import Iterable, Iterator
 from functools import cache, cached_property
@@ -13,6 +14,7 @@ from types import CodeType, FunctionType
 
 # Each runs before the draws that it leads to.
 _ENTRIES = {"__getitem__", "__iter__", "__call__", "forward"}
+_EVALUATING = re.compile(r"evaluate|validate|(on_)?(validation|test)_\w+")
 _SEEDERS = "seed", "manual_seed"
 _HARMLESS_CALLS = {
     *("Random", "RandomState", "Generator", "default_rng", "SeedSequence", "PCG64"),
@@ -30,7 +32,11 @@ def is_made_alone(holder: object, name: str) -> bool:
 
 def is_made_anew(holder: object, name: str) -> bool:
     """Or seeded, each time that its holder is used, so its state never counts."""
-    return any(it.always_makes or it.always_seeds for it in _functions(holder, name) or ())
+    functions = _functions(holder, name) or []
+    users = [it for it in functions if it.name != "__init__"]
+    if all(_EVALUATING.fullmatch(it.name) for it in users):  # Training never draws from it.
+        return any(it.replaces for it in users)
+    return any(it.always_makes or it.always_seeds for it in functions)
 
 
 class _Function:
@@ -42,6 +48,7 @@ class _Function:
         mentioning = [it for it in tree.body if any(map(self._is_it, ast.walk(it)))]
         sets = [it for it in mentioning if self._always_sets(it)]
         self.always_makes = tree.name in _ENTRIES and bool(sets) and sets[0] is mentioning[0]
+        self.name, self.replaces = tree.name, any(map(self._replaces, mentioning[:1]))
         later = [it for it in mentioning if not self._may_set(it)]
         self.always_seeds = tree.name in _ENTRIES and any(map(self._seeds, later[:1]))
         makers += sets * (self.always_makes or tree.name == "set_epoch")
@@ -69,6 +76,12 @@ class _Function:
         return (
             isinstance(node, ast.If) and not node.orelse and any(map(self._always_sets, node.body))
         )
+
+    def _replaces(self, node: ast.AST) -> bool:
+        """Perhaps by an option, but with no look at whether it is there."""
+        if isinstance(node, ast.If) and not any(map(self._is_it, ast.walk(node.test))):
+            return self._may_set(node)
+        return self._always_sets(node)
 
     def _seeds(self, node: ast.AST) -> bool:
         """That statement seeds it on every path, and has no other use for it."""
