@@ -125,9 +125,9 @@ class Loop:
             with self.job.repeatable():
                 return on_save(*arguments)
 
-        def save_noted(output_dir: str | None = None, *arguments: Any, **options: Any) -> None:
-            save_model(output_dir, *arguments, **options)
-            folder, step = Path(output_dir or ""), self._trainer.state.global_step
+        def save_noted(*arguments: Any, **options: Any) -> None:
+            save_model(*arguments, **options)
+            folder, step = Path(next(iter(arguments), None) or ""), self._trainer.state.global_step
             if folder.name != f"{PREFIX_CHECKPOINT_DIR}-{step}" or "_internal_call" not in options:
                 return  # A subclass's own call, which one rank may make alone.
             # Before the trainer's state, which makes the folder whole.
