@@ -22,5 +22,7 @@ Cost: one copy of a small model at its last step, and one more `state_dict()` fo
 A merge in place that keeps every name, as PEFT's `merge_adapter()` does, looks like any write to the weights, and is saved as one.
 
 The first version noted them only at a launch's first step. A model that tested it (upkeep3/1) dropped a frozen teacher in mid-run, and no later step was saved.
+The second took a form up as a step was handed out. Another model (draws2/2, 3) merged and then left by `break`, which was saved, and dropped a teacher just before a signal, which was not.
+So a form counts once a step has been committed in it, and a model with its own `load_state_dict` passes if it still holds all that was trained.
 
 Test: `tests/pytorch/test_merged_model.py`.

@@ -8,6 +8,7 @@ from torch.nn.utils import parametrizations, parametrize
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.torch import Session, boundary
+from cotune.torch.checkpoint.model_form import ModelForm
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
@@ -96,7 +97,8 @@ class Distilling(torch.nn.Module):
         return super().load_state_dict(saved)
 
 
-def dropping_its_teacher(steps):
+def dropping_its_teacher(steps, has_room=True):
+    boundary._FEW_VALUES *= has_room
     torch.manual_seed(0)
     model, done = Distilling(), []
     optimizer = torch.optim.SGD(model.student.parameters(), 0.1)
@@ -116,3 +118,27 @@ def test_a_model_that_trains_on_in_another_form_is_saved_in_it(issue_ticket, tmp
     launcher = on_cluster(issue_ticket, tmp_path)
     launcher.run(dropping_its_teacher, 4)
     assert launcher.run(dropping_its_teacher, 6) == [[5, 6]] * 2
+
+
+def test_so_is_one_that_loads_itself_and_changes_after_its_last_step(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    launcher.run(dropping_its_teacher, 2, False)
+    assert launcher.run(dropping_its_teacher, 3) == [[3]] * 2
+
+
+def test_but_not_one_that_has_lost_what_was_trained():
+    form = ModelForm((model := Distilling()).state_dict, [*model.parameters()], model)
+    form.note(is_ending=False)
+    del model.student.bias
+    assert form.objection()
+
+
+def test_a_form_counts_only_once_a_step_has_been_committed_in_it():
+    model = parametrizations.weight_norm(torch.nn.Linear(3, 2))
+    form = ModelForm(model.state_dict, [*model.parameters()], model)
+    form.note(is_ending=False)
+    parametrize.remove_parametrizations(model, "weight")
+    form.note(is_ending=False)
+    assert form.objection()
+    form.commit()
+    assert not form.objection()

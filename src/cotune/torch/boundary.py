@@ -74,6 +74,7 @@ class StepBoundary:
 
     def open(self) -> None:
         """As a commit returns. Only a script that takes one at every step keeps the memory."""
+        self.form.commit()
         self.is_open, self.is_done = True, False
         self._memory, self._is_reused = self._memory if self._is_reused else None, False
 

@@ -24,7 +24,9 @@ class ModelForm:
         model: nn.Module | None,
     ) -> None:
         self._saved, self._weights, self._model = saved, weights, model
+        # As the last committed step began, and as the last step of all did.
         self._shapes: dict[str, tuple[int, ...]] | None = None
+        self._latest: dict[str, tuple[int, ...]] | None = None
         # The modules' own tables, and what they held. To walk the model at each step costs more.
         self._tables: list[dict[str, Any]] = []
         self._outline: object = None
@@ -35,19 +37,33 @@ class ModelForm:
             return
         state = self._saved()
         keys = places_among(self._weights, state)
-        self._shapes = {_unpruned(key): tuple(state[key].shape) for key in keys}
+        self._latest = {_unpruned(key): tuple(state[key].shape) for key in keys}
+        self._shapes = self._latest if self._shapes is None else self._shapes
         modules = self._model.modules() if self._model is not None else ()
         tables = (table for it in modules for table in (it._parameters, it._modules))
         self._tables = [it for it in tables if isinstance(it, dict) and it]  # Not TorchScript's.
         self._outline = self._read_outline()
 
+    def commit(self) -> None:
+        self._shapes = self._latest
+
     def _read_outline(self) -> object:
         held = chain.from_iterable(map(dict.values, self._tables))
         return [*map(id, held)], [it.shape for it in self._weights]
 
+    @property
+    def _loads_itself(self) -> bool:
+        """The script's own `load_state_dict` may take any form that has all that was trained."""
+        if self._model is None:
+            return False
+        if str(getattr(self._model.load_state_dict, "__module__", "")).startswith("torch."):
+            return False
+        trained = {id(it) for it in self._weights if it.requires_grad}
+        return trained <= {*map(id, self._model.parameters())}
+
     def objection(self, state: Mapping[str, Any] | None = None) -> str | None:
         """To that state dict, or else to the one that a save would hold."""
-        if not self._shapes:
+        if not self._shapes or (state is None and self._loads_itself):
             return None
         state = self._saved() if state is None else state
         now = {
