@@ -61,7 +61,10 @@ class Bookkeeper:
     def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy, jobs: int) -> None:
         """A policy with no prediction, as just after a failover, leaves the last one standing."""
         quoted_at, quoted = self._quoted
-        if setting == quoted and now < quoted_at + max(_QUOTE_LASTS_S, jobs / _QUOTES_A_SECOND):
+        is_fresh = now < quoted_at + max(_QUOTE_LASTS_S, jobs / _QUOTES_A_SECOND)
+        # The first prediction can come with any of the first steps.
+        awaits_first = not self.account.quote and len(self.recent) < _RECENT_STEPS
+        if setting == quoted and is_fresh and not awaits_first:
             return
         self._quoted = (now, setting)
         assessments = policy.assess(spec.name, (spec.default, setting))
